@@ -17,7 +17,7 @@ struct Variant {
     std::optional<ScanOptions> options;  ///< Unset for DuckDB.
 };
 
-constexpr std::array<Variant, 13> kVariants = {
+constexpr std::array<Variant, 18> kVariants = {
     {{.name = "default", .options = ScanOptions{}},
      {.name = "no_chunk", .options = ScanOptions{.use_run_kernels = false}},
      {.name = "no_keys", .options = ScanOptions{.use_key_filters = false}},
@@ -29,6 +29,11 @@ constexpr std::array<Variant, 13> kVariants = {
      {.name = "no_arith", .options = ScanOptions{.use_vector_arithmetic = false}},
      {.name = "no_dense", .options = ScanOptions{.use_dense_aggregation = false}},
      {.name = "no_top_n", .options = ScanOptions{.use_top_n_threshold = false}},
+     {.name = "no_dims", .options = ScanOptions{.use_dimension_arrays = false}},
+     {.name = "no_const", .options = ScanOptions{.use_row_group_constants = false}},
+     {.name = "no_cells", .options = ScanOptions{.use_scatter_kernels = false}},
+     {.name = "no_share", .options = ScanOptions{.use_shared_groups = false}},
+     {.name = "no_bits", .options = ScanOptions{.use_summary_arrays = false}},
      {.name = "native"},
      {.name = "parquet"}}};
 

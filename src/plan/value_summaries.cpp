@@ -12,6 +12,8 @@
 #include <bit>
 #include <span>
 
+#include "plan/set_encoding.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -23,11 +25,13 @@ using Integers = std::span<const int64_t>;
 /// A small group needs no allocation. The type holds no pointer to itself, so DuckDB can move a state with memcpy.
 using StateIntegers = absl::InlinedVector<int64_t, 6>;
 
-constexpr SummaryFunctions kSetFunctions{.summarize_name = "__splitplan_collect_set",
+constexpr SummaryFunctions kSetFunctions{.kind = SummaryKind::kSet,
+                                         .summarize_name = "__splitplan_collect_set",
                                          .merge_name = "__splitplan_merge_sets",
-                                         .finalize_name = "len",
+                                         .finalize_name = "__splitplan_count_set",
                                          .max_distinct_count = 1 << 21};
-constexpr SummaryFunctions kHistogramFunctions{.summarize_name = "__splitplan_collect_histogram",
+constexpr SummaryFunctions kHistogramFunctions{.kind = SummaryKind::kHistogram,
+                                               .summarize_name = "__splitplan_collect_histogram",
                                                .merge_name = "__splitplan_merge_histograms",
                                                .finalize_name = "__splitplan_finalize_median",
                                                .max_distinct_count = 1 << 20};
@@ -40,7 +44,7 @@ void ReserveIntegers(StateIntegers& buffer, size_t added_count) {
     }
 }
 
-/// Its list has each value once, in no particular order. Values are appended and deduplicated in bulk, so that
+/// Its list is described in set_encoding.hpp. Values are appended and deduplicated in bulk, so that
 /// consecutive rows of different groups do not each miss the CPU cache. Once a bitmap of their range is smaller
 /// than the buffer, it takes the values in that range.
 class ValueSet {
@@ -56,35 +60,60 @@ public:
             RemoveDuplicates();
         }
     }
-    void MergeList(Integers list) { AddValues(list); }
+    void MergeList(Integers list) {
+        const DecodedSet set = DecodeSet(list);
+        if (!set.bitmap.words.empty() && !TryMergeBitmap(set.bitmap)) {
+            std::vector<int64_t> values;
+            set.bitmap.VisitValues([&](int64_t value) { values.push_back(value); });
+            AddValues(values);
+        }
+        AddValues(set.values);
+    }
     [[nodiscard]] const StateIntegers& GetBuffer() const { return values_; }
     size_t PrepareList() {
         RemoveDuplicates();
-        size_t value_count = values_.size();
-        for (size_t index = 0; bitmap_ && index < bitmap_->words.size(); ++index) {
-            value_count += std::popcount(bitmap_->words[index]);
-        }
-        return value_count;
+        return (bitmap_ ? SetBitmapEncoder(bitmap_->GetView()).GetLength() : 0) + values_.size();
     }
     int64_t* WriteList(int64_t* output) const {
-        for (size_t index = 0; bitmap_ && index < bitmap_->words.size(); ++index) {
-            for (uint64_t word = bitmap_->words[index]; word != 0; word &= word - 1) {
-                *output++ = static_cast<int64_t>(bitmap_->base + (64 * index) + std::countr_zero(word));
-            }
-        }
-        return std::ranges::copy(values_, output).out;
+        return std::ranges::copy(values_, bitmap_ ? SetBitmapEncoder(bitmap_->GetView()).WriteList(output) : output)
+            .out;
     }
 
 private:
     static constexpr size_t kMinBufferedValueCount = 4096;
 
     struct Bitmap {
-        uint64_t base = 0;
+        int64_t first_word = 0;
         std::vector<uint64_t> words;
+
+        [[nodiscard]] SetBitmap GetView() const { return {.first_word = first_word, .words = words}; }
     };
 
+    /// Returns false if `source` lies so far from `bitmap_` that one bitmap of both would be mostly empty.
+    bool TryMergeBitmap(SetBitmap source) {
+        if (!bitmap_) {
+            bitmap_ = std::make_unique<Bitmap>(source.first_word);
+        }
+        auto& [first_word, words] = *bitmap_;
+        const int64_t begin = std::min(first_word, source.first_word);
+        const int64_t end = std::max(first_word + std::ssize(words), source.first_word + std::ssize(source.words));
+        if (end - begin > std::ssize(words) + (2 * std::ssize(source.words))) {
+            return false;
+        }
+        if (end - begin > std::ssize(words)) {
+            words.insert(words.begin(), first_word - begin, 0);
+            words.resize(end - begin);
+            first_word = begin;
+            unique_count_ = 0;
+            SetBits(std::exchange(values_, {}));
+        }
+        uint64_t* const target = &words[source.first_word - first_word];
+        std::ranges::transform(source.words, std::span(target, source.words.size()), target, std::bit_or());
+        return true;
+    }
+
     void SetBits(Integers values) {
-        const uint64_t base = bitmap_->base;
+        const uint64_t base = static_cast<uint64_t>(bitmap_->first_word) * 64;
         const std::span words(bitmap_->words);
         for (const int64_t value : values) {
             if (const uint64_t bit = static_cast<uint64_t>(value) - base; bit / 64 < words.size()) {
@@ -108,7 +137,8 @@ private:
         }
         const uint64_t width = static_cast<uint64_t>(maximum) - minimum;
         if (!bitmap_ && values_.size() >= kMinBufferedValueCount && width / 64 < values_.size()) {
-            bitmap_ = std::make_unique<Bitmap>(minimum, std::vector<uint64_t>((width / 64) + 1));
+            bitmap_ =
+                std::make_unique<Bitmap>(minimum >> 6, std::vector<uint64_t>((maximum >> 6) - (minimum >> 6) + 1));
             unique_count_ = 0;
             SetBits(std::exchange(values_, {}));
         } else if (width < kBitmapBits) {
@@ -278,18 +308,18 @@ class SummaryAggregate {
 public:
     static void RegisterFunctions(duckdb::ExtensionLoader& loader, const SummaryFunctions& names) {
         const auto list_type = duckdb::LogicalType::LIST(LogicalTypeId::BIGINT);
-        const auto make_function = [&](const char* name, const duckdb::LogicalType& argument_type,
+        const auto make_function = [&](const char* name, const duckdb::vector<duckdb::LogicalType>& argument_types,
                                        duckdb::aggregate_update_t update) {
             return duckdb::AggregateFunction(
-                name, {argument_type}, list_type, duckdb::AggregateFunction::StateSize<Summary>, InitializeState,
-                update, CombineStates, FinalizeStates, /*simple_update=*/nullptr, /*bind=*/nullptr, DestroyStates);
+                name, argument_types, list_type, duckdb::AggregateFunction::StateSize<Summary>, InitializeState, update,
+                CombineStates, FinalizeStates, /*simple_update=*/nullptr, /*bind=*/nullptr, DestroyStates);
         };
         duckdb::AggregateFunctionSet overloads(names.summarize_name);
-        for (const duckdb::LogicalType& type : {duckdb::LogicalType(LogicalTypeId::BIGINT), list_type}) {
-            overloads.AddFunction(make_function(names.summarize_name, type, UpdateStates<&Summary::AddValues>));
-        }
+        overloads.AddFunction(
+            make_function(names.summarize_name, {LogicalTypeId::BIGINT}, UpdateStates<&Summary::AddValues>));
+        overloads.AddFunction(make_function(names.summarize_name, {list_type, list_type}, AddValuesAndSummaries));
         loader.RegisterFunction(overloads);
-        loader.RegisterFunction(make_function(names.merge_name, list_type, UpdateStates<&Summary::MergeList>));
+        loader.RegisterFunction(make_function(names.merge_name, {list_type}, UpdateStates<&Summary::MergeList>));
     }
 
 private:
@@ -333,6 +363,12 @@ private:
             }
             std::invoke(kAddIntegers, GetState(flat_states, index), integers);
         });
+    }
+
+    static void AddValuesAndSummaries(Vector* arguments, AggregateInputData& data, idx_t /*argument_count*/,
+                                      Vector& states, idx_t count) {
+        UpdateStates<&Summary::MergeList>(&arguments[1], data, 1, states, count);
+        UpdateStates<&Summary::AddValues>(&arguments[0], data, 1, states, count);
     }
 
     static void CombineStates(Vector& sources, Vector& targets, AggregateInputData& /*data*/, idx_t count) {
@@ -423,6 +459,17 @@ std::optional<double> ComputeQuantile(Integers histogram, double fraction, std::
         static_cast<double>(rank + 1 < covered_count ? lower_value : next_value));
 }
 
+void CountSetValues(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
+    auto& validity = duckdb::FlatVector::Validity(result);
+    validity.SetAllInvalid(arguments.size());
+    VisitIntegers(arguments.data[0], arguments.size(), [&](idx_t index, Integers list) {
+        const DecodedSet set = DecodeSet(list);
+        duckdb::FlatVector::GetData<int64_t>(result)[index] =
+            static_cast<int64_t>(set.bitmap.CountValues() + set.values.size());
+        validity.SetValid(index);
+    });
+}
+
 void FinalizeMedian(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
     auto& validity = duckdb::FlatVector::Validity(result);
     validity.SetAllInvalid(arguments.size());
@@ -487,6 +534,9 @@ void RegisterSummaryFunctions(duckdb::DatabaseInstance& database) {
     duckdb::ExtensionLoader loader(database, "splitplan");
     SummaryAggregate<ValueSet>::RegisterFunctions(loader, kSetFunctions);
     SummaryAggregate<Histogram>::RegisterFunctions(loader, kHistogramFunctions);
+    loader.RegisterFunction(duckdb::ScalarFunction(kSetFunctions.finalize_name,
+                                                   {duckdb::LogicalType::LIST(LogicalTypeId::BIGINT)},
+                                                   LogicalTypeId::BIGINT, CountSetValues));
     duckdb::ScalarFunction finalize(kHistogramFunctions.finalize_name,
                                     {duckdb::LogicalType::LIST(LogicalTypeId::BIGINT)}, LogicalTypeId::DOUBLE,
                                     FinalizeMedian);

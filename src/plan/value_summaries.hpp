@@ -10,12 +10,17 @@
 
 namespace splitplan {
 
+/// The list of a set is described in set_encoding.hpp. That of a histogram alternates between a value and its count.
+enum class SummaryKind : uint8_t { kSet, kHistogram };
+
 /// An aggregate equals `finalize(merge(summarize(argument::BIGINT)))`, for any division of the rows.
 struct SummaryFunctions {
-    const char* summarize_name;  ///< An aggregate of BIGINT values, or of the elements of BIGINT[] values.
-    const char* merge_name;      ///< An aggregate of summaries that returns a summary.
-    const char* finalize_name;   ///< A scalar function.
-    double max_distinct_count;   ///< Of the argument. It bounds the memory of one group.
+    SummaryKind kind;
+    /// An aggregate of BIGINT values. For a scan's partial results, it takes a BIGINT[] of values and a summary.
+    const char* summarize_name;
+    const char* merge_name;     ///< An aggregate of summaries that returns a summary.
+    const char* finalize_name;  ///< A scalar function.
+    double max_distinct_count;  ///< Of the argument. It bounds the memory of one group.
 };
 
 /// Returns nullptr unless `aggregate` can be computed from summaries.

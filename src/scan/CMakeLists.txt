@@ -6,4 +6,5 @@ add_executable(page_reads_experiment EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/benc
 # A fused multiply-add would round differently from DuckDB.
 set_source_files_properties(arithmetic.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
 # Highway includes each of these once per instruction set.
-set_source_files_properties(arithmetic.cpp kernels.cpp mask_kernels.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(arithmetic.cpp kernels.cpp mask_kernels.cpp scatter_kernels.cpp
+                            PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -46,6 +46,9 @@ uint64_t InputRelation::GetMemoryBytes() const {
         for (const auto& [bounds, range_index] : structures.range_indexes) {
             byte_count += range_index.GetMemoryBytes();
         }
+        for (const auto& [column, code_array] : structures.code_arrays) {
+            byte_count += code_array.GetMemoryBytes();
+        }
     }
     return byte_count;
 }
@@ -82,6 +85,16 @@ const KeyRows& InputRelation::GetKeyRows(const std::vector<uint32_t>& key_column
     return GetKeyStructures(key_columns).rows.GetValue(scheduler, [&] {
         return std::make_unique<KeyRows>(index.GroupRows(scheduler));
     });
+}
+
+const CodeArray& InputRelation::GetCodeArray(uint32_t key_column, const EncodedColumn& column,
+                                             const BuildScheduler& scheduler) const {
+    KeyStructures& structures = GetKeyStructures({key_column});
+    std::unique_lock lock(mutex_);
+    LazyValue<CodeArray>& code_array = structures.code_arrays[&column];
+    lock.unlock();
+    return code_array.GetValue(scheduler,
+                               [&] { return std::make_unique<CodeArray>(*GetColumn(key_column), column, scheduler); });
 }
 
 const RangeIndex& InputRelation::GetRangeIndex(const std::vector<uint32_t>& key_columns,

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "scan/code_array.hpp"
 #include "scan/encoded_column.hpp"
 #include "scan/key_index.hpp"
 #include "scan/range_index.hpp"
@@ -46,12 +47,16 @@ public:
     [[nodiscard]] const RangeIndex& GetRangeIndex(const std::vector<uint32_t>& key_columns,
                                                   const std::vector<RangeBound>& bounds,
                                                   const BuildScheduler& scheduler) const;
+    /// `column` must belong to this relation. See CodeArray for the other requirements.
+    [[nodiscard]] const CodeArray& GetCodeArray(uint32_t key_column, const EncodedColumn& column,
+                                                const BuildScheduler& scheduler) const;
 
 private:
     struct KeyStructures {
         LazyValue<KeyIndex> index;
         LazyValue<KeyRows> rows;
         std::map<std::vector<RangeBound>, LazyValue<RangeIndex>> range_indexes;  ///< Guarded by `mutex_`.
+        std::map<const EncodedColumn*, LazyValue<CodeArray>> code_arrays;        ///< Guarded by `mutex_`.
     };
 
     KeyStructures& GetKeyStructures(const std::vector<uint32_t>& key_columns) const;

@@ -8,6 +8,8 @@
 #include <hwy/foreach_target.h>  // Must precede highway.h.
 #include <hwy/highway.h>
 
+#include "scan/row_mask_lanes.hpp"
+
 HWY_BEFORE_NAMESPACE();
 namespace splitplan::HWY_NAMESPACE {
 namespace {
@@ -18,16 +20,6 @@ constexpr simd::CappedTag<uint32_t, 16> kCodeLanes;
 constexpr simd::CappedTag<int64_t, 8> kIntegerLanes;
 constexpr simd::CappedTag<double, 8> kDoubleLanes;
 constexpr simd::CappedTag<uint64_t, 8> kWordLanes;
-
-template <typename Tag>
-HWY_INLINE simd::Mask<Tag> LoadMask(Tag lanes, const RowMask& mask, size_t index) {
-    const auto* bytes = reinterpret_cast<const uint8_t*>(mask.words.data()) + (index / 8);
-    if constexpr (simd::MaxLanes(Tag()) >= 8) {
-        return simd::LoadMaskBits(lanes, bytes);
-    }
-    const std::array<uint8_t, 8> shifted_bytes{static_cast<uint8_t>(*bytes >> (index % 8))};
-    return simd::LoadMaskBits(lanes, shifted_bytes.data());
-}
 
 /// Clears the bits of the lanes for which `test(index)` is false. Returns the number of remaining bits.
 template <typename Tag, typename Test>

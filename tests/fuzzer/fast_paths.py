@@ -8,8 +8,13 @@ from harness.metrics import fetch_metrics
 # Those of fuzzer.runner, sorted.
 QUERY_FAST_PATH_NAMES = [
     "dense_aggregation",
+    "dimension_arrays",
     "lookup_joins",
+    "row_group_constants",
     "run_kernels",
+    "scatter_kernels",
+    "shared_groups",
+    "summary_arrays",
     "top_n_threshold",
 ]
 # Those of fuzzer.views, sorted.

@@ -26,6 +26,7 @@ from fuzzer.fast_paths import OUTCOME_PREFIX, count_fast_path_uses
 from fuzzer.oracles import TIMEOUT_SECONDS, Oracles, fetch_with_timeout
 from fuzzer.queries import QueryGenerator
 from fuzzer.schema import generate_tables
+from fuzzer.star_queries import StarQueryGenerator
 from harness.cluster import connect_plain_duckdb, connect_warehouse, quote_literal, run_cluster
 from harness.proxy import CountingProxy
 from harness.results import DOWNLOAD_ALLOWANCE_BYTES, compute_download_bound
@@ -162,8 +163,10 @@ def create_fuzz_database(generator, large_row_count=None, has_deleted_rows=False
         yield stack.enter_context(closing(FuzzDatabase(generator, tables, cluster, proxy, directory, has_deleted_rows)))
 
 
-def generate_distinct_queries(seed, tables, query_count, excluded_patterns, udf_probability=0):
-    queries, generator = {}, QueryGenerator(random.Random(f"{seed}/queries"), tables, udf_probability=udf_probability)
+def generate_distinct_queries(
+    seed, tables, query_count, excluded_patterns, udf_probability=0, generator_class=QueryGenerator
+):
+    queries, generator = {}, generator_class(random.Random(f"{seed}/queries"), tables, udf_probability=udf_probability)
     while len(queries) < query_count:
         query = generator.generate_query()
         sql = query.render_standalone_sql()
@@ -172,7 +175,9 @@ def generate_distinct_queries(seed, tables, query_count, excluded_patterns, udf_
     return list(queries.values())
 
 
-def run_seed(seed, query_indexes, append_count=0, excluded_patterns=(), udf_probability=0):
+def run_seed(
+    seed, query_indexes, append_count=0, excluded_patterns=(), udf_probability=0, generator_class=QueryGenerator
+):
     """Returns the count of each outcome and a description of each failure."""
     outcomes, failures = Counter(), []
 
@@ -200,7 +205,7 @@ def run_seed(seed, query_indexes, append_count=0, excluded_patterns=(), udf_prob
     generator = random.Random(seed)
     with create_fuzz_database(generator, has_deleted_rows=seed % 2 == 1) as database:
         queries = generate_distinct_queries(
-            seed, database.tables, max(query_indexes) + 1, excluded_patterns, udf_probability
+            seed, database.tables, max(query_indexes) + 1, excluded_patterns, udf_probability, generator_class
         )
         cached_query_indexes = list(filter(run_query, query_indexes))
         for append_index in range(append_count):
@@ -233,6 +238,7 @@ def main():
     parser.add_argument("--process-count", type=int, default=max(1, os.cpu_count() // 2))
     parser.add_argument("--exclude", nargs="+", default=[], help="generate no SQL that matches one of these patterns")
     parser.add_argument("--udf-probability", type=float, default=0, help="share of scalars that call a Python UDF")
+    parser.add_argument("--star", action="store_true", help="generate only aggregates of star joins")
     options = parser.parse_args()
     run_queries = functools.partial(
         run_seed,
@@ -240,6 +246,7 @@ def main():
         append_count=options.append_count,
         excluded_patterns=options.exclude,
         udf_probability=options.udf_probability,
+        generator_class=StarQueryGenerator if options.star else QueryGenerator,
     )
     run_seeds(run_queries, options)
 

@@ -1,12 +1,15 @@
 """The quick part of the differential fuzzer."""
 
+import itertools
 from collections import Counter
 
 import pytest
 
 from fuzzer import views
 from fuzzer.fast_paths import QUERY_FAST_PATH_NAMES, VIEW_FAST_PATH_NAMES, list_unreached_fast_paths
+from fuzzer.queries import QueryGenerator
 from fuzzer.runner import run_seed
+from fuzzer.star_queries import StarQueryGenerator
 
 pytestmark = pytest.mark.parallel
 
@@ -24,8 +27,8 @@ def test_random_queries_equal_plain_duckdb(seed, monkeypatch):
 
 def test_random_queries_reach_every_fast_path():
     total_outcomes = Counter()
-    for seed in range(6, 12):
-        outcomes, failures = run_seed(seed, range(QUERY_COUNT))
+    for seed, generator_class in itertools.product(range(6, 12), [StarQueryGenerator, QueryGenerator]):
+        outcomes, failures = run_seed(seed, range(QUERY_COUNT // 2), generator_class=generator_class)
         assert not failures, "\n".join(failures)
         total_outcomes += outcomes
         if not (unreached_names := list_unreached_fast_paths(QUERY_FAST_PATH_NAMES, total_outcomes)):

@@ -6,10 +6,10 @@
 #include <cmath>
 #include <numeric>
 
+#include "scan/scatter_kernels.hpp"
+
 namespace splitplan {
 namespace {
-
-constexpr size_t kMaxListValueCount = 1 << 20;
 
 int64_t GetInitialState(AccumulatorKind kind) {
     if (kind == AccumulatorKind::kMinimum) {
@@ -51,7 +51,7 @@ bool Accumulator::LoadBatch() {
         ApplyFilter(batch_.GetIntegers(*definition_.filter_slot));
     }
     if (definition_.kind != AccumulatorKind::kIntegerSum) {
-        return list_values_.size() < kMaxListValueCount;
+        return !collector_.IsFull();
     }
     const auto magnitude = static_cast<double>(BoundMagnitudes({input_->values.data(), batch_.GetRowCount()}));
     sum_bound_ += (magnitude + 1) * static_cast<double>(batch_.GetRowCount());
@@ -86,51 +86,92 @@ void Accumulator::ApplyFilter(const IntegerVector& filter) {
     buffer_.has_null_flags = true;
 }
 
+void Accumulator::ResizeStates(size_t group_count) {
+    states_.resize(group_count, GetInitialState(definition_.kind));
+    ignored_row_counts_.resize(group_count);
+}
+
+template <typename UpdateStates, typename IsNull>
+void Accumulator::VisitCombiner(const int64_t* values, const IsNull& is_null, const UpdateStates& update_states) const {
+    switch (definition_.kind) {
+        case AccumulatorKind::kCount:
+        case AccumulatorKind::kList:
+            return;
+        case AccumulatorKind::kIntegerSum:
+            return update_states([=](int64_t sum, size_t index) { return sum + values[index]; });
+        case AccumulatorKind::kDoubleSum:
+            return update_states([=](int64_t sum, size_t index) {
+                return std::bit_cast<int64_t>(std::bit_cast<double>(sum) + std::bit_cast<double>(values[index]));
+            });
+        case AccumulatorKind::kDoubleMinimum:
+        case AccumulatorKind::kDoubleMaximum:
+            return update_states(
+                [=, is_minimum = definition_.kind == AccumulatorKind::kDoubleMinimum](int64_t state, size_t index) {
+                    const auto value = std::bit_cast<double>(values[index]);
+                    const auto extremum = std::bit_cast<double>(state);
+                    const bool is_beyond = is_minimum ? IsLessDouble(value, extremum) : IsLessDouble(extremum, value);
+                    return is_beyond && !is_null(index) ? values[index] : state;
+                });
+        case AccumulatorKind::kMinimum:
+            return update_states([=](int64_t minimum, size_t index) {
+                return is_null(index) ? minimum : std::min(minimum, values[index]);
+            });
+        case AccumulatorKind::kMaximum:
+            return update_states([=](int64_t maximum, size_t index) {
+                return is_null(index) ? maximum : std::max(maximum, values[index]);
+            });
+    }
+}
+
 void Accumulator::UpdateGroups(const GroupAssignment& assignment) {
-    states_.resize(assignment.group_count, GetInitialState(definition_.kind));
-    ignored_row_counts_.resize(assignment.group_count);
+    if (definition_.kind == AccumulatorKind::kList) {
+        return CollectBatch(assignment);
+    }
+    ResizeStates(assignment.group_count);
     const IntegerVector& input = *input_;
     if (input.has_null_flags && std::memchr(input.null_flags.data(), 1, batch_.GetRowCount()) != nullptr) {
         UpdateStates(assignment, ignored_row_counts_.data(),
                      [&](int64_t count, size_t index) { return count + input.null_flags[index]; });
     }
-    switch (definition_.kind) {
-        case AccumulatorKind::kCount:
-            return;
-        case AccumulatorKind::kList:
-            return AppendListValues(assignment);
-        case AccumulatorKind::kIntegerSum:
-            return UpdateStates(assignment, states_.data(),
-                                [&](int64_t sum, size_t index) { return sum + input.values[index]; });
-        case AccumulatorKind::kDoubleSum:
-            return UpdateStates(assignment, states_.data(), [&](int64_t sum, size_t index) {
-                return std::bit_cast<int64_t>(std::bit_cast<double>(sum) + std::bit_cast<double>(input.values[index]));
-            });
-        case AccumulatorKind::kDoubleMinimum:
-        case AccumulatorKind::kDoubleMaximum:
-            return UpdateStates(
-                assignment, states_.data(),
-                [&, is_minimum = definition_.kind == AccumulatorKind::kDoubleMinimum](int64_t state, size_t index) {
-                    const auto value = std::bit_cast<double>(input.values[index]);
-                    const auto extremum = std::bit_cast<double>(state);
-                    const bool is_beyond = is_minimum ? IsLessDouble(value, extremum) : IsLessDouble(extremum, value);
-                    return is_beyond && !input.IsNull(index) ? input.values[index] : state;
-                });
-        case AccumulatorKind::kMinimum:
-            return UpdateStates(assignment, states_.data(), [&](int64_t minimum, size_t index) {
-                return input.IsNull(index) ? minimum : std::min(minimum, input.values[index]);
-            });
-        case AccumulatorKind::kMaximum:
-            return UpdateStates(assignment, states_.data(), [&](int64_t maximum, size_t index) {
-                return input.IsNull(index) ? maximum : std::max(maximum, input.values[index]);
-            });
+    VisitCombiner(
+        input.values.data(), [&](size_t index) { return input.IsNull(index); },
+        [&](auto combine) { UpdateStates(assignment, states_.data(), combine); });
+}
+
+void Accumulator::ScatterRows(const ChunkInput& input) {
+    const size_t row_count = input.groups.size();
+    alignas(64) VectorArray<uint32_t> buffer;
+    if (definition_.kind == AccumulatorKind::kList) {
+        KeepMaskedCodes(input.groups, input.included_rows, buffer.data());
+        return CollectValues(buffer.data(), {input.values, row_count}, input.group_count);
     }
+    ResizeStates(input.group_count);
+    const auto update_rows = [&](const RowMask& mask, int64_t* states, auto combine) {
+        const uint32_t* groups = input.groups.data();
+        const std::span indexes(buffer.data(), ListMaskedRows(mask, row_count, buffer.data()));
+#pragma GCC unroll 4
+        for (const uint32_t index : indexes) {
+            states[groups[index]] = combine(states[groups[index]], index);
+        }
+    };
+    if (input.included_rows.words != input.passing_rows.words) {
+        RowMask ignored_rows;
+        std::ranges::transform(input.passing_rows.words, input.included_rows.words, ignored_rows.words.begin(),
+                               std::bit_xor());
+        update_rows(ignored_rows, ignored_row_counts_.data(), [](int64_t count, size_t) { return count + 1; });
+    }
+    VisitCombiner(
+        input.values, [](size_t) { return false; },
+        [&](auto combine) { update_rows(input.included_rows, states_.data(), combine); });
+}
+
+bool Accumulator::HasSpareCapacity() const {
+    return sum_bound_ < kMaxSumMagnitude / 64 && collector_.HasSpareCapacity();
 }
 
 void Accumulator::MergeState(uint32_t group, int64_t state, int64_t ignored_row_count) {
     if (group >= states_.size()) {
-        states_.resize(group + 1, GetInitialState(definition_.kind));
-        ignored_row_counts_.resize(group + 1);
+        ResizeStates(group + 1);
     }
     ignored_row_counts_[group] += ignored_row_count;
     int64_t& total = states_[group];
@@ -143,7 +184,7 @@ void Accumulator::MergeState(uint32_t group, int64_t state, int64_t ignored_row_
     }
 }
 
-void Accumulator::AppendListValues(const GroupAssignment& assignment) {
+void Accumulator::CollectBatch(const GroupAssignment& assignment) {
     const size_t row_count = batch_.GetRowCount();
     const IntegerVector& input = *input_;
     VectorArray<uint32_t> groups;
@@ -159,45 +200,29 @@ void Accumulator::AppendListValues(const GroupAssignment& assignment) {
             groups[index] |= -uint32_t{input.null_flags[index]};
         }
     }
-    list_values_.insert(list_values_.end(), input.values.data(), input.values.data() + row_count);
-    list_groups_.insert(list_groups_.end(), groups.data(), groups.data() + row_count);
+    CollectValues(groups.data(), {input.values.data(), row_count}, assignment.group_count);
 }
 
-void Accumulator::SortListValues(std::span<const int64_t> row_counts) {
-    int64_t value_count = 0;
-    for (size_t group = 0; group < row_counts.size(); ++group) {
-        states_[group] = std::exchange(value_count, value_count + row_counts[group] - ignored_row_counts_[group]);
+void Accumulator::CollectValues(const uint32_t* groups, std::span<const int64_t> values, size_t group_count) {
+    ValueRange range;
+    if (definition_.summary_kind && definition_.argument_slot) {
+        const Slot slot = batch_.GetUncastSlot(*definition_.argument_slot);
+        range = batch_.GetExpression(slot) == nullptr ? GetColumnRange(batch_.GetStorage(slot)) : FindExtremes(values);
     }
-    const auto null_group = static_cast<uint32_t>(row_counts.size());
-    states_.push_back(value_count);
-    sorted_list_values_.resize(std::max(sorted_list_values_.size(), list_values_.size()));
-    int64_t* const ends = states_.data();
-    int64_t* const sorted_values = sorted_list_values_.data();
-    for (const int64_t* value = list_values_.data(); const uint32_t group : list_groups_) {
-        sorted_values[ends[std::min(group, null_group)]++] = *value++;
-    }
-}
-
-void Accumulator::WriteLists(const int64_t* values, size_t list_count,
-                             const std::function<size_t(size_t)>& get_length) {
-    duckdb::Vector& output = batch_.OverwriteVector(definition_.output_slot);
-    size_t value_count = 0;
-    for (size_t index = 0; index < list_count; ++index) {
-        const size_t length = get_length(index);
-        duckdb::ListVector::GetData(output)[index] = {value_count, length};
-        value_count += length;
-    }
-    duckdb::ListVector::Reserve(output, value_count);
-    duckdb::ListVector::SetListSize(output, value_count);
-    std::copy_n(values, value_count, duckdb::FlatVector::GetDataUnsafe<int64_t>(duckdb::ListVector::GetEntry(output)));
+    collector_.AddValues(groups, values, range, group_count);
 }
 
 void Accumulator::WriteRows() {
     const size_t row_count = batch_.GetRowCount();
     if (definition_.kind == AccumulatorKind::kList) {
+        if (definition_.summary_slot) {
+            duckdb::FlatVector::Validity(batch_.OverwriteVector(*definition_.summary_slot)).SetAllInvalid(row_count);
+        }
         VectorArray<int64_t> values;
-        return WriteLists(input_->GetNonNullValues(row_count, values).data(), row_count,
-                          [&](size_t index) { return input_->IsNull(index) ? 0 : 1; });
+        return WriteIntegerLists(
+            input_->GetNonNullValues(row_count, values).data(), row_count,
+            [&](size_t index) { return input_->IsNull(index) ? 0 : 1; },
+            batch_.OverwriteVector(definition_.output_slot));
     }
     duckdb::Vector& output = batch_.OverwriteVector(definition_.output_slot);
     if (definition_.kind == AccumulatorKind::kCount) {
@@ -217,20 +242,22 @@ void Accumulator::WriteRows() {
 
 void Accumulator::WriteGroups(size_t first_group, std::span<const int64_t> all_row_counts) {
     const auto row_counts = all_row_counts.subspan(first_group, batch_.GetRowCount());
-    const auto count_values = [&](size_t index) {
-        return row_counts[index] - ignored_row_counts_[first_group + index];
-    };
     if (definition_.kind == AccumulatorKind::kList) {
         if (first_group == 0) {
-            SortListValues(all_row_counts);
+            collector_.SortValues(all_row_counts.size());
         }
-        const int64_t offset = first_group == 0 ? 0 : states_[first_group - 1];
-        return WriteLists(sorted_list_values_.data() + offset, row_counts.size(), count_values);
+        collector_.WriteLists(first_group, row_counts.size(), batch_.OverwriteVector(definition_.output_slot));
+        if (definition_.summary_slot) {
+            collector_.WriteSummaries(first_group, row_counts.size(),
+                                      batch_.OverwriteVector(*definition_.summary_slot));
+        }
+        return;
     }
+    ResizeStates(all_row_counts.size());
     const bool is_count = definition_.kind == AccumulatorKind::kCount;
     buffer_.has_null_flags = !is_count;
     for (size_t index = 0; index < row_counts.size(); ++index) {
-        const int64_t value_count = count_values(index);
+        const int64_t value_count = row_counts[index] - ignored_row_counts_[first_group + index];
         buffer_.values[index] = is_count ? value_count : states_[first_group + index];
         buffer_.null_flags[index] = static_cast<uint8_t>(value_count == 0);
     }
@@ -240,8 +267,7 @@ void Accumulator::WriteGroups(size_t first_group, std::span<const int64_t> all_r
 void Accumulator::ClearGroups() {
     states_.clear();
     ignored_row_counts_.clear();
-    list_values_.clear();
-    list_groups_.clear();
+    collector_.ClearGroups();
     sum_bound_ = 0;
 }
 

@@ -3,7 +3,9 @@
 
 #include <optional>
 
+#include "scan/mask_kernels.hpp"
 #include "worker/operators/scan_batch.hpp"
+#include "worker/operators/value_collector.hpp"
 
 namespace splitplan {
 
@@ -26,11 +28,23 @@ struct GroupAssignment {
     size_t group_count = 0;
 };
 
+/// An aggregate's argument in one RunChunk.
+struct ChunkInput {
+    std::span<const uint32_t> groups;  ///< Unspecified for the rows outside `passing_rows`.
+    size_t group_count = 0;
+    const int64_t* values = nullptr;  ///< Not read for kCount.
+    const RowMask& passing_rows;
+    const RowMask& included_rows;  ///< Those of `passing_rows` that the aggregate does not ignore.
+};
+
 struct AccumulatorDefinition {
     AccumulatorKind kind = AccumulatorKind::kCount;
     std::optional<Slot> argument_slot;  ///< Unset for count(*).
     std::optional<Slot> filter_slot;
     Slot output_slot = 0;  ///< Receives the partial results.
+    /// With kList, it receives a summary of the values that are not in the list, or NULL.
+    std::optional<Slot> summary_slot;
+    std::optional<SummaryKind> summary_kind;  ///< If unset, every summary is NULL.
 };
 
 /// Keeps one 64-bit state per group. Not thread-safe.
@@ -38,7 +52,8 @@ class Accumulator {
 public:
     static constexpr double kMaxSumMagnitude = 0x1p62;
 
-    Accumulator(ScanBatch& batch, const AccumulatorDefinition& definition) : batch_(batch), definition_(definition) {}
+    Accumulator(ScanBatch& batch, const AccumulatorDefinition& definition)
+        : batch_(batch), definition_(definition), collector_(definition.summary_kind) {}
 
     [[nodiscard]] const AccumulatorDefinition& GetDefinition() const { return definition_; }
     /// Reads the batch's argument. Returns false if UpdateGroups could overflow a state or the memory for lists.
@@ -47,6 +62,12 @@ public:
     void UpdateGroups(const GroupAssignment& assignment);
     /// Adds the `state` of some rows of `group`. The caller must exclude an overflow.
     void MergeState(uint32_t group, int64_t state, int64_t ignored_row_count);
+    /// Adds the rows of a chunk to their groups. The caller must exclude an overflow.
+    void ScatterRows(const ChunkInput& input);
+    /// Records that the absolute value of each sum has grown by at most `bound`.
+    void AddSumBound(double bound) { sum_bound_ += bound; }
+    /// Returns true if the states are small enough to take the rows of a further row group.
+    [[nodiscard]] bool HasSpareCapacity() const;
     /// Writes one partial result for each row of the loaded batch.
     void WriteRows();
     /// Writes the partial results of the groups from `first_group`, one for each row of the batch.
@@ -56,11 +77,12 @@ public:
 private:
     bool LoadArgument();
     void ApplyFilter(const IntegerVector& filter);
-    void AppendListValues(const GroupAssignment& assignment);
-    /// Fills `sorted_list_values_` by group, and sets each state to the end of its group's values.
-    void SortListValues(std::span<const int64_t> row_counts);
-    /// Outputs consecutive lists of `values`. `get_length(index)` returns the length of each of the `list_count` lists.
-    void WriteLists(const int64_t* values, size_t list_count, const std::function<size_t(size_t)>& get_length);
+    void ResizeStates(size_t group_count);
+    /// Calls `update_states(combine)`, where `combine(state, row_index)` returns the state with that row's value.
+    template <typename UpdateStates, typename IsNull>
+    void VisitCombiner(const int64_t* values, const IsNull& is_null, const UpdateStates& update_states) const;
+    void CollectBatch(const GroupAssignment& assignment);
+    void CollectValues(const uint32_t* groups, std::span<const int64_t> values, size_t group_count);
 
     ScanBatch& batch_;
     AccumulatorDefinition definition_;
@@ -68,9 +90,7 @@ private:
     IntegerVector buffer_{};
     std::vector<int64_t> states_;
     std::vector<int64_t> ignored_row_counts_;
-    std::vector<int64_t> list_values_;
-    std::vector<uint32_t> list_groups_;  ///< Parallel to `list_values_`. kNoMatch for a NULL.
-    std::vector<int64_t> sorted_list_values_;
+    ValueCollector collector_;
     double sum_bound_ = 0;  ///< At least the absolute value of every integer sum.
 };
 

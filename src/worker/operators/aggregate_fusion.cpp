@@ -9,6 +9,7 @@
 
 #include "plan/determinism.hpp"
 #include "plan/moments.hpp"
+#include "plan/plan_builder.hpp"
 #include "plan/value_summaries.hpp"
 #include "worker/operators/dense_aggregate.hpp"
 
@@ -102,17 +103,17 @@ LogicalType GetPartialType(const BoundAggregateExpression& call, AccumulatorKind
 }
 
 duckdb::unique_ptr<duckdb::Expression> BindMerge(duckdb::ClientContext& context, const BoundAggregateExpression& call,
-                                                 AccumulatorKind kind, duckdb::unique_ptr<duckdb::Expression> partial) {
+                                                 AccumulatorKind kind, ExpressionList partials) {
+    duckdb::vector<LogicalType> types;
+    std::ranges::transform(partials, std::back_inserter(types), &duckdb::Expression::return_type);
     const auto function =
         kind == AccumulatorKind::kCount
             ? duckdb::AggregateFunction::UnaryAggregate<int64_t, int64_t, int64_t, MergeCountsOperation>(
                   LogicalType::BIGINT, LogicalType::BIGINT)
             : duckdb::Catalog::GetSystemCatalog(context)
                   .GetEntry<duckdb::AggregateFunctionCatalogEntry>(context, DEFAULT_SCHEMA, GetCanonicalName(call))
-                  .functions.GetFunctionByArguments(context, {partial->return_type});
-    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> arguments;
-    arguments.push_back(std::move(partial));
-    return duckdb::FunctionBinder(context).BindAggregateFunction(function, std::move(arguments));
+                  .functions.GetFunctionByArguments(context, types);
+    return duckdb::FunctionBinder(context).BindAggregateFunction(function, std::move(partials));
 }
 
 }  // namespace
@@ -157,7 +158,15 @@ std::optional<duckdb::vector<duckdb::ColumnBinding>> TryFuseAggregate(ScanPipeli
             definition.filter_slot = pipeline.AddExpression(*call.filter);
         }
         definition.output_slot = batch.AddColumn(GetPartialType(call, definition.kind));
-        expression = BindMerge(pipeline.GetContext(), call, definition.kind, add_output(definition.output_slot));
+        ExpressionList partials = MakeExpressionList(add_output(definition.output_slot));
+        if (IsPartialSummary(call)) {
+            definition.summary_slot = batch.AddColumn(call.return_type);
+            partials.push_back(add_output(*definition.summary_slot));
+            if (pipeline.GetTask().options.use_summary_arrays) {
+                definition.summary_kind = FindSummaryFunctions(call.function.name)->kind;
+            }
+        }
+        expression = BindMerge(pipeline.GetContext(), call, definition.kind, std::move(partials));
     }
     AddDenseAggregate(pipeline, group_slots, definitions);
     return bindings;

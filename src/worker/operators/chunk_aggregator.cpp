@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/fast_path_metrics.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -9,34 +11,73 @@ namespace {
 /// and has a fixed cost of this many rows.
 constexpr double kPassSpeedup = 16;
 constexpr double kPassFixedRowCount = 384;
+/// Scattering decodes the rows that fail the filters too, and has a higher cost per chunk and per group than the
+/// aggregation of single rows.
+constexpr double kMinScatterPassRate = 0.25;
+constexpr double kMinScatteredRowsPerRun = 128;
+constexpr double kMinScatteredRowsPerCell = 8;
+constexpr uint32_t kMaxScatterCellCount = 1 << 16;
 
 }  // namespace
 
-bool ChunkAggregator::BindRowGroup(const RowSelector::RunStatistics& statistics) {
-    const double max_combination_count = kPassSpeedup * statistics.pass_rate * statistics.row_count /
-                                         (statistics.row_count + (kPassFixedRowCount * statistics.run_count));
-    if (max_combination_count < 1 || !coder_.ListVaryingDigits(digits_)) {
+bool ChunkAggregator::BindRowGroup(const RowSelector::RunStatistics& statistics, uint32_t cell_count,
+                                   uint32_t replica_count) {
+    const double max_mask_count = kPassSpeedup * statistics.pass_rate * statistics.row_count /
+                                  (statistics.row_count + (kPassFixedRowCount * statistics.run_count));
+    if (max_mask_count < 1 || !coder_.ListVaryingDigits(digits_)) {
+        return false;
+    }
+    double combination_count = 1;
+    for (const GroupCoder::Digit& digit : digits_) {
+        combination_count *= digit.code_count;
+    }
+    uses_masks_ = combination_count <= max_mask_count;
+    if (!uses_masks_ && (cell_count > kMaxScatterCellCount || !ShouldScatter(statistics, combination_count))) {
         return false;
     }
     evaluator_.StartRowGroup();
-    cell_offsets_ = {0};
-    for (const auto [slot, code_count, stride] : digits_) {
-        if (static_cast<double>(cell_offsets_.size() * code_count) > max_combination_count) {
-            return false;
-        }
-        for (const uint32_t offset : std::exchange(cell_offsets_, {})) {
-            for (uint32_t code = 0; code < code_count; ++code) {
-                cell_offsets_.push_back(offset + (code * stride));
-            }
-        }
-        evaluator_.BindCodes(slot);
+    if (!std::ranges::all_of(accumulators_, [&](const Accumulator& accumulator) {
+            return BindAccumulator(accumulator.GetDefinition(), statistics.row_count);
+        })) {
+        return false;
     }
-    combination_masks_.resize(cell_offsets_.size());
-    combination_row_counts_.resize(cell_offsets_.size());
-    cell_rows_.resize(cell_offsets_.size());
-    return std::ranges::all_of(accumulators_, [&](const Accumulator& accumulator) {
-        return BindAccumulator(accumulator.GetDefinition(), statistics.row_count);
+    for (Accumulator& accumulator : accumulators_) {
+        if (const AccumulatorDefinition& definition = accumulator.GetDefinition();
+            definition.kind == AccumulatorKind::kIntegerSum) {
+            accumulator.AddSumBound(evaluator_.BoundMagnitude(*definition.argument_slot) * statistics.row_count);
+        }
+    }
+    for (const GroupCoder::Digit& digit : digits_) {
+        evaluator_.BindCodes(digit.slot);
+    }
+    varying_lookups_.clear();
+    for (size_t source_index = 0; source_index < groups_.first_rows.size(); ++source_index) {
+        if (const DimensionLookup* lookup = pipeline_.GetSelector().FindVaryingLookup(source_index)) {
+            varying_lookups_.push_back(lookup);
+        }
+    }
+    scattered_accumulators_.clear();
+    uses_masks_ ? PrepareMasks() : PrepareScatter(cell_count, replica_count);
+    return true;
+}
+
+bool ChunkAggregator::ShouldScatter(const RowSelector::RunStatistics& statistics, double combination_count) const {
+    ScanBatch& batch = pipeline_.GetBatch();
+    const double passing_row_count = statistics.pass_rate * statistics.row_count;
+    // Single rows update a state once for all consecutive rows of its cell.
+    const bool has_sorted_cells = std::ranges::all_of(digits_, [&](const GroupCoder::Digit& digit) {
+        return pipeline_.IsScannedColumn(digit.slot) && batch.GetStorage(digit.slot).HasRunIndex();
     });
+    // Only one sum shares the update of the count. For the others, the gain is that joins see one row per chunk.
+    const auto reduced_column_count = std::ranges::count_if(accumulators_, [](const Accumulator& accumulator) {
+        const AccumulatorKind kind = accumulator.GetDefinition().kind;
+        return kind != AccumulatorKind::kCount && kind != AccumulatorKind::kList;
+    });
+    const bool has_joins = batch.GetSourceCount() > RowSelector::kSourceCount;
+    return pipeline_.GetTask().options.use_scatter_kernels && !has_sorted_cells &&
+           (has_joins || reduced_column_count <= 1) && statistics.pass_rate >= kMinScatterPassRate &&
+           passing_row_count >=
+               std::max(kMinScatteredRowsPerRun * statistics.run_count, kMinScatteredRowsPerCell * combination_count);
 }
 
 bool ChunkAggregator::BindAccumulator(const AccumulatorDefinition& definition, double row_count) {
@@ -46,18 +87,67 @@ bool ChunkAggregator::BindAccumulator(const AccumulatorDefinition& definition, d
             if (evaluator_.BoundMagnitude(*definition.argument_slot) * row_count >= Accumulator::kMaxSumMagnitude) {
                 return false;
             }
-            [[fallthrough]];
-        case AccumulatorKind::kCount:
-        case AccumulatorKind::kDoubleSum:
-        case AccumulatorKind::kMinimum:
-        case AccumulatorKind::kMaximum:
-            return bind(definition.argument_slot) && bind(definition.filter_slot);
-        default:
+            break;
+        case AccumulatorKind::kList:  // The lists of a larger row group could exceed their memory.
+            if (row_count > ValueCollector::kMaxWordCount) {
+                return false;
+            }
+            break;
+        case AccumulatorKind::kDoubleMinimum:
+        case AccumulatorKind::kDoubleMaximum:
             return false;
+        default:
+            break;
+    }
+    return bind(definition.argument_slot) && bind(definition.filter_slot);
+}
+
+void ChunkAggregator::PrepareMasks() {
+    cell_offsets_ = {0};
+    for (const auto [slot, code_count, stride] : digits_) {
+        for (const uint32_t offset : std::exchange(cell_offsets_, {})) {
+            for (uint32_t code = 0; code < code_count; ++code) {
+                cell_offsets_.push_back(offset + (code * stride));
+            }
+        }
+    }
+    combination_masks_.resize(cell_offsets_.size());
+    combination_row_counts_.resize(cell_offsets_.size());
+    combination_groups_.resize(cell_offsets_.size());
+    cell_rows_.resize(cell_offsets_.size());
+    for (Accumulator& accumulator : accumulators_) {
+        if (accumulator.GetDefinition().kind == AccumulatorKind::kList) {
+            scattered_accumulators_.push_back(&accumulator);
+        }
     }
 }
 
-void ChunkAggregator::AccumulateBatch(const GroupAssigner& assign_group) {
+void ChunkAggregator::PrepareScatter(uint32_t cell_count, uint32_t replica_count) {
+    has_replicas_ = replica_count > 1;
+    for (uint32_t index = 0; index < replica_offsets_.size(); ++index) {
+        replica_offsets_[index] = (index & (replica_count - 1)) * cell_count;
+    }
+    counted_sum_slot_.reset();
+    counter_.StartRowGroup(nullptr, {});
+    for (Accumulator& accumulator : accumulators_) {
+        const AccumulatorDefinition& definition = accumulator.GetDefinition();
+        const std::optional<Slot>& slot = definition.argument_slot;
+        const bool includes_all_rows = !definition.filter_slot && (!slot || !evaluator_.CanBeNull(*slot));
+        const EncodedColumn* storage = slot ? evaluator_.FindCodedStorage(*slot) : nullptr;
+        if (includes_all_rows && definition.kind == AccumulatorKind::kIntegerSum && storage != nullptr &&
+            !counted_sum_slot_) {
+            counted_sum_slot_ = slot;
+            counter_.StartRowGroup(&accumulator, storage->GetFrame());
+        } else if (!includes_all_rows || definition.kind != AccumulatorKind::kCount) {
+            scattered_accumulators_.push_back(&accumulator);
+        }
+    }
+    if (!std::exchange(has_scattered_, true)) {
+        CountFastPathUse("scatter_kernels");
+    }
+}
+
+void ChunkAggregator::AccumulateBatch() {
     const auto chunks = pipeline_.GetSelector().ListBatchChunks();
     chunk_rows_.resize(chunks.size());
     std::ranges::transform(chunks, chunk_rows_.begin(), &RunChunk::rows);
@@ -67,36 +157,115 @@ void ChunkAggregator::AccumulateBatch(const GroupAssigner& assign_group) {
     coder_.ComputeCells(first_cells.data(), digits_);
     for (size_t index = 0; index < chunks.size(); ++index) {
         evaluator_.StartChunk(index);
-        const std::span cell_rows = DivideChunk(*chunks[index], first_cells[index]);
-        for (CellRows& rows : cell_rows) {
-            rows.first_row = chunks[index]->rows.begin + rows.mask->FindFirstRow();
-            rows.group = assign_group(rows, index);
-        }
-        for (Accumulator& accumulator : accumulators_) {
-            UpdateAccumulator(accumulator, *chunks[index], cell_rows);
+        uses_masks_ ? ReduceChunk(*chunks[index], index, first_cells[index])
+                    : ScatterChunk(*chunks[index], index, first_cells[index]);
+        for (Accumulator* accumulator : scattered_accumulators_) {
+            ScatterRows(*accumulator, *chunks[index]);
         }
     }
 }
 
-std::span<ChunkAggregator::CellRows> ChunkAggregator::DivideChunk(const RunChunk& chunk, uint32_t first_cell) {
-    if (digits_.empty()) {
-        cell_rows_[0] = {.mask = &chunk.mask, .row_count = chunk.row_count, .cell = first_cell};
-        return cell_rows_;
+void ChunkAggregator::AddGroup(uint32_t cell, size_t batch_index, uint32_t first_row) {
+    groups_.AddGroup(cell, batch_index);
+    groups_.first_rows[RowSelector::kRowGroupSource].back() = first_row;
+    for (const DimensionLookup* lookup : varying_lookups_) {
+        VectorArray<uint32_t> rows;
+        IntegerVector keys;
+        pipeline_.GetBatch().GetStorage(lookup->key_slot).ReadIntegers(SelectRange(first_row, 1, rows), keys);
+        lookup->index->LookUpIntegers(keys, 1, rows.data());
+        // kNoMatch becomes the NULL row.
+        groups_.first_rows[lookup->source_index].back() = std::min(rows[0], lookup->index->GetRowCount());
     }
-    std::span<const uint32_t> combinations = evaluator_.GetCodes(digits_[0].slot);
-    if (digits_.size() > 1) {
-        std::ranges::copy(combinations, combinations_.begin());
-        combinations = std::span(combinations_).first(combinations.size());
-        for (const GroupCoder::Digit& digit : std::span(digits_).subspan(1)) {
-            AppendDigits(evaluator_.GetCodes(digit.slot), digit.code_count, combinations_.data());
+}
+
+RowMask ChunkAggregator::SelectIncludedRows(const AccumulatorDefinition& definition, const RunChunk& chunk) {
+    RowMask included_rows = chunk.mask;
+    if (definition.argument_slot) {
+        evaluator_.MaskValidRows(*definition.argument_slot, included_rows);
+    }
+    if (definition.filter_slot) {
+        evaluator_.MaskTrueRows(*definition.filter_slot, included_rows);
+    }
+    return included_rows;
+}
+
+void ChunkAggregator::ScatterRows(Accumulator& accumulator, const RunChunk& chunk) {
+    const AccumulatorDefinition& definition = accumulator.GetDefinition();
+    const bool has_values = definition.argument_slot && definition.kind != AccumulatorKind::kCount;
+    accumulator.ScatterRows({.groups = {row_groups_.data(), chunk.rows.end - chunk.rows.begin},
+                             .group_count = groups_.GetGroupCount(),
+                             .values = has_values ? evaluator_.GetValues(*definition.argument_slot).data() : nullptr,
+                             .passing_rows = chunk.mask,
+                             .included_rows = SelectIncludedRows(definition, chunk)});
+}
+
+void ChunkAggregator::ScatterChunk(const RunChunk& chunk, size_t batch_index, uint32_t first_cell) {
+    std::span<const uint32_t> cells = evaluator_.GetCodes(digits_[0].slot);
+    if (has_replicas_ || digits_.size() > 1 || digits_[0].stride > 1) {
+        for (const uint32_t* addends = replica_offsets_.data(); const GroupCoder::Digit& digit : digits_) {
+            MultiplyAddCodes(evaluator_.GetCodes(digit.slot), digit.stride, addends, row_cells_.data());
+            addends = row_cells_.data();
         }
+        cells = std::span(row_cells_).first(cells.size());
+    }
+    const uint32_t* codes = counted_sum_slot_ ? evaluator_.GetCodes(*counted_sum_slot_).data() : nullptr;
+    for (const uint32_t index : counter_.AddChunk(first_cell, cells, codes, chunk.mask, chunk.row_count)) {
+        if (groups_.cell_groups[first_cell + cells[index]] == kNoMatch) {
+            AddGroup(first_cell + cells[index], batch_index, chunk.rows.begin + index);
+        }
+    }
+    if (!scattered_accumulators_.empty()) {
+        TranslateCodes(cells, std::span<const uint32_t>(groups_.cell_groups).subspan(first_cell), row_groups_.data());
+    }
+}
+
+void ChunkAggregator::ReduceChunk(const RunChunk& chunk, size_t batch_index, uint32_t first_cell) {
+    const auto combinations = digits_.empty() ? std::span<const uint32_t>() : ComputeCombinations();
+    const std::span cell_rows = DivideChunk(chunk, combinations);
+    for (CellRows& rows : cell_rows) {
+        const uint32_t cell = first_cell + cell_offsets_[rows.combination];
+        if (groups_.cell_groups[cell] == kNoMatch) {
+            AddGroup(cell, batch_index, chunk.rows.begin + rows.mask->FindFirstRow());
+        }
+        combination_groups_[rows.combination] = rows.group = groups_.cell_groups[cell];
+        groups_.row_counts[rows.group] += rows.row_count;
+    }
+    for (Accumulator& accumulator : accumulators_) {
+        if (accumulator.GetDefinition().kind != AccumulatorKind::kList) {
+            UpdateAccumulator(accumulator, chunk, cell_rows);
+        }
+    }
+    if (scattered_accumulators_.empty()) {
+        return;
+    }
+    if (digits_.empty()) {
+        std::fill_n(row_groups_.data(), chunk.rows.end - chunk.rows.begin, combination_groups_[0]);
+    } else {
+        TranslateCodes(combinations, combination_groups_, row_groups_.data());
+    }
+}
+
+std::span<const uint32_t> ChunkAggregator::ComputeCombinations() {
+    std::span<const uint32_t> combinations = evaluator_.GetCodes(digits_[0].slot);
+    for (const GroupCoder::Digit& digit : std::span(digits_).subspan(1)) {
+        MultiplyAddCodes(combinations, digit.code_count, evaluator_.GetCodes(digit.slot).data(), row_cells_.data());
+        combinations = std::span(row_cells_).first(combinations.size());
+    }
+    return combinations;
+}
+
+std::span<ChunkAggregator::CellRows> ChunkAggregator::DivideChunk(const RunChunk& chunk,
+                                                                  std::span<const uint32_t> combinations) {
+    if (digits_.empty()) {
+        cell_rows_[0] = {.mask = &chunk.mask, .row_count = chunk.row_count};
+        return cell_rows_;
     }
     DivideMask(combinations, chunk.mask, combination_masks_, combination_row_counts_.data());
     size_t cell_count = 0;
     for (uint32_t combination = 0; combination < cell_offsets_.size(); ++combination) {
         cell_rows_[cell_count] = {.mask = &combination_masks_[combination],
                                   .row_count = combination_row_counts_[combination],
-                                  .cell = first_cell + cell_offsets_[combination]};
+                                  .combination = combination};
         cell_count += combination_row_counts_[combination] > 0 ? 1 : 0;
     }
     return std::span(cell_rows_).first(cell_count);
@@ -105,13 +274,7 @@ std::span<ChunkAggregator::CellRows> ChunkAggregator::DivideChunk(const RunChunk
 void ChunkAggregator::UpdateAccumulator(Accumulator& accumulator, const RunChunk& chunk,
                                         std::span<const CellRows> cell_rows) {
     const AccumulatorDefinition& definition = accumulator.GetDefinition();
-    RowMask included_rows = chunk.mask;
-    if (definition.argument_slot) {
-        evaluator_.MaskValidRows(*definition.argument_slot, included_rows);
-    }
-    if (definition.filter_slot) {
-        evaluator_.MaskTrueRows(*definition.filter_slot, included_rows);
-    }
+    const RowMask included_rows = SelectIncludedRows(definition, chunk);
     const bool includes_all_rows = included_rows.words == chunk.mask.words;
     for (const CellRows& rows : cell_rows) {
         RowMask mask;

@@ -4,6 +4,9 @@
 #include <cmath>
 #include <limits>
 
+#include "base/fast_path_metrics.hpp"
+#include "containment/execution_guard.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -11,14 +14,28 @@ constexpr double kUnbounded = std::numeric_limits<double>::infinity();
 /// Covers the rounding errors of a bound.
 constexpr double kRoundingFactor = 1.001;
 
+/// Returns the column that the casts at `slot` scale, and their factor.
+std::pair<Slot, uint64_t> SkipScalingCasts(const ScanBatch& batch, Slot slot) {
+    slot = batch.GetUncastSlot(slot);
+    const std::optional<Operation>& operation = batch.GetOperation(slot);
+    if (!operation || operation->opcode != Opcode::kScale) {
+        return {slot, 1};
+    }
+    const auto [operand, factor] = SkipScalingCasts(batch, batch.GetOperandSlots(slot)[0]);
+    return {operand, factor * operation->constant};
+}
+
 }  // namespace
 
 void ChunkEvaluator::StartRowGroup() {
-    for (Column* column : stored_columns_) {
-        column->storage = nullptr;
-        column->has_narrow_codes = false;
+    for (std::vector<Column*>* columns : {&stored_columns_, &dimension_columns_}) {
+        for (Column* column : *columns) {
+            column->storage = nullptr;
+            column->has_narrow_codes = false;
+            column->code_array = nullptr;
+        }
+        columns->clear();
     }
-    stored_columns_.clear();
 }
 
 ChunkEvaluator::Column& ChunkEvaluator::AddColumn(Slot slot) {
@@ -32,10 +49,23 @@ ChunkEvaluator::Column& ChunkEvaluator::AddColumn(Slot slot) {
 }
 
 void ChunkEvaluator::BindCodes(Slot slot) {
-    if (Column& column = AddColumn(slot); column.storage == nullptr) {
-        column.storage = &batch_.GetStorage(slot);
-        column.has_narrow_codes = column.storage->HasNarrowCodes();
-        stored_columns_.push_back(&column);
+    Column& column = AddColumn(slot);
+    if (column.storage != nullptr) {
+        return;
+    }
+    column.storage = &batch_.GetStorage(slot);
+    column.has_narrow_codes = column.storage->HasNarrowCodes();
+    const DimensionLookup* lookup = selector_.FindVaryingLookup(batch_.GetSourceIndex(slot));
+    (lookup != nullptr ? dimension_columns_ : stored_columns_).push_back(&column);
+    if (lookup != nullptr && column.has_narrow_codes) {
+        // The array is shared, and counts toward the budget of its relation.
+        ExecutionGuard::RunExempt(
+            [&] { column.code_array = &lookup->input->GetCodeArray(lookup->key_column, *column.storage, scheduler_); });
+        column.key_slot = lookup->key_slot;
+        BindCodes(lookup->key_slot);
+        if (!std::exchange(has_used_dimension_, true)) {
+            CountFastPathUse("dimension_arrays");
+        }
     }
 }
 
@@ -49,9 +79,10 @@ bool ChunkEvaluator::BindColumn(Slot slot) {
     }
     if (batch_.GetExpression(slot) == nullptr) {
         BindCodes(slot);
-        column.can_be_null = column.storage->HasNulls();
+        column.can_be_null = column.storage->HasNulls() || batch_.GetSelection(slot).has_null_row;
+        const bool is_scanned = batch_.GetSourceIndex(slot) == RowSelector::kRowGroupSource;
         return column.storage->GetEncoding() == ColumnEncoding::kFrameOfReference &&
-               (column.has_narrow_codes || !column.can_be_null);
+               (column.has_narrow_codes || (is_scanned && !column.can_be_null));
     }
     const auto& operands = batch_.GetOperandSlots(slot);
     if (!batch_.GetOperation(slot) ||
@@ -132,7 +163,13 @@ void ChunkEvaluator::StartChunk(size_t batch_index) {
 
 std::span<const uint32_t> ChunkEvaluator::GetCodes(Slot stored_slot) {
     Column& column = GetColumn(stored_slot);
-    if (std::exchange(column.codes_version, version_) != version_) {
+    if (std::exchange(column.codes_version, version_) == version_) {
+        return {column.codes.data(), row_count_};
+    }
+    if (column.code_array != nullptr) {
+        column.code_array->LookUpCodes(GetCodes(column.key_slot), *GetColumn(column.key_slot).storage,
+                                       column.codes.data());
+    } else {
         UnpackFirstRun(column.packed_codes, chunks_.subspan(batch_index_), column.codes.data());
     }
     return {column.codes.data(), row_count_};
@@ -221,7 +258,7 @@ void ChunkEvaluator::MaskTrueRows(Slot slot, RowMask& mask) {
             outcomes = (outcomes & kEqualOutcome) | ((outcomes & kLessOutcome) != 0 ? kGreaterOutcome : 0) |
                        ((outcomes & kGreaterOutcome) != 0 ? kLessOutcome : 0);
         }
-        if (GetColumn(left).has_narrow_codes && GetColumn(right).is_constant) {
+        if (GetColumn(right).is_constant && GetColumn(SkipScalingCasts(batch_, left).first).has_narrow_codes) {
             MaskValidRows(right, mask);
             return MaskComparison(left, outcomes, GetConstant(right), mask);
         }
@@ -230,8 +267,11 @@ void ChunkEvaluator::MaskTrueRows(Slot slot, RowMask& mask) {
     MaskTrueValues(ComputeIntegers(slot), row_count_, mask);
 }
 
-void ChunkEvaluator::MaskComparison(Slot stored_slot, int64_t true_outcomes, int64_t constant, RowMask& mask) {
-    const FrameOfReference& frame = GetColumn(stored_slot).storage->GetFrame();
+void ChunkEvaluator::MaskComparison(Slot slot, int64_t true_outcomes, int64_t constant, RowMask& mask) {
+    const auto [stored_slot, factor] = SkipScalingCasts(batch_, slot);
+    FrameOfReference frame = GetColumn(stored_slot).storage->GetFrame();
+    frame.base *= static_cast<int64_t>(factor);  // BindColumn has excluded an overflow.
+    frame.step *= factor;
     const uint64_t distance = static_cast<uint64_t>(constant) - static_cast<uint64_t>(frame.base);
     const auto count_codes_through = [&](uint64_t max_distance) {
         return std::min(std::min(max_distance / frame.step, frame.null_code) + 1, frame.null_code);
@@ -268,7 +308,7 @@ int64_t ChunkEvaluator::SumIntegers(Slot slot, const RowMask& mask, uint32_t row
     if (column.has_narrow_codes) {
         FrameOfReference frame = column.storage->GetFrame();
         frame.base = multiply(frame.base, row_count);
-        return frame.DecodeValue(SumMaskedCodes(GetCodes(slot), column.packed_codes.bit_width, mask));
+        return frame.DecodeValue(SumMaskedCodes(GetCodes(slot), column.storage->GetCodeBitWidth(), mask));
     }
     slot = batch_.GetUncastSlot(slot);
     if (!batch_.GetOperation(slot)) {  // A stored column with wide codes.

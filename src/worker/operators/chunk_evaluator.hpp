@@ -10,7 +10,8 @@ namespace splitplan {
 /// be an Operation that cannot fail on any row of the row group. Not thread-safe.
 class ChunkEvaluator {
 public:
-    ChunkEvaluator(ScanBatch& batch, RowSelector& selector) : batch_(batch), selector_(selector) {}
+    ChunkEvaluator(ScanBatch& batch, RowSelector& selector, const BuildScheduler& scheduler)
+        : batch_(batch), selector_(selector), scheduler_(scheduler) {}
 
     void StartRowGroup();
     /// Returns false if `slot` cannot be evaluated in the current row group. The other methods require that it can.
@@ -27,6 +28,10 @@ public:
 
     std::span<const uint32_t> GetCodes(Slot stored_slot);
     std::span<const int64_t> GetValues(Slot slot) { return {ComputeIntegers(slot).values.data(), row_count_}; }
+    /// Returns the storage of `slot` if GetCodes can read it, or nullptr.
+    const EncodedColumn* FindCodedStorage(Slot slot) {
+        return GetColumn(slot).has_narrow_codes ? GetColumn(slot).storage : nullptr;
+    }
     /// Returns false if no row is NULL in the row group.
     bool CanBeNull(Slot slot) { return GetColumn(slot).can_be_null; }
     /// Clears the bits of the rows in which `slot` is NULL.
@@ -42,7 +47,9 @@ private:
         bool can_be_null = true;
         const EncodedColumn* storage = nullptr;  ///< Set if the column is stored and not constant.
         bool has_narrow_codes = false;           ///< False without `storage`. A column with wider codes has no NULL.
-        PackedArray packed_codes;
+        const CodeArray* code_array = nullptr;   ///< Set, with `key_slot`, for a column of a DimensionLookup.
+        Slot key_slot = 0;
+        PackedArray packed_codes;  ///< Unset with `code_array`.
         uint64_t codes_version = 0;
         uint64_t integers_version = 0;
         uint64_t valid_rows_version = 0;
@@ -58,13 +65,17 @@ private:
     bool TryDecodeScaledDoubles(Slot slot, IntegerVector& output);
     void PrefetchChunk(size_t batch_index);
     int64_t GetConstant(Slot slot) { return batch_.GetIntegers(slot).values[batch_index_]; }
-    /// Keeps the rows whose comparison with `constant` has one of `true_outcomes`.
-    void MaskComparison(Slot stored_slot, int64_t true_outcomes, int64_t constant, RowMask& mask);
+    /// Keeps the rows whose comparison with `constant` has one of `true_outcomes`. `slot` is a stored column
+    /// with narrow codes, or a cast that scales one.
+    void MaskComparison(Slot slot, int64_t true_outcomes, int64_t constant, RowMask& mask);
 
     ScanBatch& batch_;
     RowSelector& selector_;
+    const BuildScheduler& scheduler_;
     std::vector<std::shared_ptr<Column>> columns_;  ///< By slot. A widening cast shares its operand's column.
-    std::vector<Column*> stored_columns_;
+    std::vector<Column*> stored_columns_;           ///< Those of the row group.
+    std::vector<Column*> dimension_columns_;
+    bool has_used_dimension_ = false;
     std::span<const RowRun> chunks_;
     size_t batch_index_ = 0;
     size_t row_count_ = 0;

@@ -29,11 +29,14 @@ public:
                    const std::vector<AccumulatorDefinition>& aggregates)
         : child_(pipeline.GetLastStep()),
           batch_(pipeline.GetBatch()),
+          pipeline_(pipeline),
+          group_slots_(group_slots),
           coder_(pipeline, group_slots),
-          chunk_aggregator_(pipeline, coder_, accumulators_),
-          first_rows_(batch_.GetSourceCount()) {
+          groups_(batch_),
+          chunk_aggregator_(pipeline, coder_, groups_, accumulators_) {
         for (const AccumulatorDefinition& definition : aggregates) {
             accumulators_.emplace_back(batch_, definition);
+            has_summaries_ |= definition.summary_slot.has_value();
         }
         if (pipeline.GetTask().options.use_run_kernels) {
             pipeline.GetSelector().OfferChunks(std::bind_front(&DenseAggregate::TryAcceptChunks, this));
@@ -41,23 +44,19 @@ public:
     }
 
     void StartRowGroup() override {
-        for (size_t group = 0; !is_sparse_ && group < group_cells_.size(); ++group) {
-            cell_groups_[group_cells_[group]] = kNoMatch;
+        if (!std::exchange(keeps_groups_, false)) {
+            groups_.ClearGroups(/*clears_cells=*/!is_sparse_);
+            std::ranges::for_each(accumulators_, &Accumulator::ClearGroups);
         }
-        group_cells_.clear();
-        row_counts_.clear();
-        std::ranges::for_each(first_rows_, &std::vector<uint32_t>::clear);
-        std::ranges::for_each(accumulators_, &Accumulator::ClearGroups);
         written_group_count_ = 0;
         has_rows_ = false;
         reads_chunks_ = false;
-        coder_.ClearConstants();
     }
 
     bool ReadBatch() override {
         while (child_.ReadBatch()) {
             if (reads_chunks_) {
-                chunk_aggregator_.AccumulateBatch(std::bind_front(&DenseAggregate::AssignCellRows, this));
+                chunk_aggregator_.AccumulateBatch();
                 continue;
             }
             if (!std::exchange(has_rows_, true)) {
@@ -73,16 +72,32 @@ public:
             }
             AccumulateBatch();
         }
-        return WriteGroups();
+        if (written_group_count_ == 0) {
+            chunk_aggregator_.FinishRowGroup();
+            keeps_groups_ = CanKeepGroups();
+        }
+        if (keeps_groups_ && !std::exchange(has_kept_groups_, true)) {
+            CountFastPathUse("shared_groups");
+        }
+        return !keeps_groups_ && WriteGroups();
     }
 
 private:
+    /// Returns true if the cells of the next row group stand for the same groups, and their keys need no scanned row.
+    [[nodiscard]] bool CanKeepGroups() const {
+        return pipeline_.GetTask().options.use_shared_groups && groups_.GetGroupCount() > 0 && !is_sparse_ &&
+               pipeline_.GetCursor().HasNextRowGroup() &&
+               std::ranges::all_of(accumulators_, &Accumulator::HasSpareCapacity) &&
+               std::ranges::all_of(group_slots_,
+                                   [&](Slot slot) { return pipeline_.GetConstants().IsUnchangedInNextRowGroup(slot); });
+    }
+
     [[nodiscard]] uint64_t GetMaxGroupCount() const {
         return std::min(kMaxCellCount, kMaxStateCount / (accumulators_.size() + 1));
     }
 
     [[nodiscard]] bool ShouldHashCells() const {
-        return group_cells_.size() < GetMaxGroupCount() &&
+        return groups_.GetGroupCount() < GetMaxGroupCount() &&
                (hashed_row_count_ < kHashedSampleRowCount || 8 * hashed_group_count_ <= 7 * hashed_row_count_);
     }
 
@@ -90,21 +105,13 @@ private:
         if (child_.IsUniformInRuns()) {
             has_rows_ = true;
             AllocateCells();
-            reads_chunks_ = cell_count_ > 0 && chunk_aggregator_.BindRowGroup(statistics);
+            reads_chunks_ = cell_count_ > 0 && chunk_aggregator_.BindRowGroup(
+                                                   statistics, static_cast<uint32_t>(cell_count_), replica_count_);
         }
         if (reads_chunks_ && !std::exchange(has_read_chunks_, true)) {
             CountFastPathUse("run_kernels");
         }
         return reads_chunks_;
-    }
-
-    uint32_t AssignCellRows(const ChunkAggregator::CellRows& rows, size_t batch_index) {
-        if (cell_groups_[rows.cell] == kNoMatch) {
-            AddGroup(rows.cell, batch_index);
-            first_rows_[RowSelector::kRowGroupSource].back() = rows.first_row;
-        }
-        row_counts_[cell_groups_[rows.cell]] += rows.row_count;
-        return cell_groups_[rows.cell];
     }
 
     void AllocateCells() {
@@ -113,9 +120,12 @@ private:
         cell_count_ = is_sparse_ ? 0 : cell_count;
         if (is_sparse_) {
             sparse_cells_.ClearGroups();
+        } else {
+            coder_.OrderJoinedDigitsFirst();
         }
-        replica_count_ = cell_count_ <= kMaxReplicatedCellCount && !accumulators_.empty() ? kReplicaCount : 1;
-        cell_groups_.resize(std::max(cell_groups_.size(), cell_count_ * replica_count_), kNoMatch);
+        const bool uses_replicas = cell_count_ <= kMaxReplicatedCellCount && !accumulators_.empty() && !has_summaries_;
+        replica_count_ = uses_replicas ? kReplicaCount : 1;
+        groups_.cell_groups.resize(std::max(groups_.cell_groups.size(), cell_count_ * replica_count_), kNoMatch);
     }
 
     void AccumulateBatch() {
@@ -132,7 +142,7 @@ private:
         } else {
             assignment = AssignRows(cells.data(), row_count);
         }
-        assignment.group_count = group_cells_.size();
+        assignment.group_count = groups_.GetGroupCount();
         for (Accumulator& accumulator : accumulators_) {
             accumulator.UpdateGroups(assignment);
         }
@@ -144,17 +154,17 @@ private:
         uint32_t begin = 0;
         for (size_t index = 0; index < run_ends.size(); ++index) {
             const uint32_t cell = cells[begin];
-            if (cell_groups_[cell] == kNoMatch) {
-                AddGroup(cell, begin);
+            if (groups_.cell_groups[cell] == kNoMatch) {
+                groups_.AddGroup(cell, begin);
             }
-            cells[index] = cell_groups_[cell];
-            row_counts_[cells[index]] += run_ends[index] - std::exchange(begin, run_ends[index]);
+            cells[index] = groups_.cell_groups[cell];
+            groups_.row_counts[cells[index]] += run_ends[index] - std::exchange(begin, run_ends[index]);
         }
         return {.groups = {cells, run_ends.size()}, .run_ends = run_ends.data()};
     }
 
     GroupAssignment AssignSparseRows(uint32_t* cells, uint32_t row_count) {
-        const size_t initial_group_count = group_cells_.size();
+        const size_t initial_group_count = groups_.GetGroupCount();
         GroupAssignment assignment;
         if (std::is_sorted(cells, cells + row_count)) {
             // Each run of equal cells becomes a group, without a lookup.
@@ -168,14 +178,14 @@ private:
                 cells, row_count, [&](uint32_t index) -> uint32_t& { return sparse_cells_.FindGroup(cells[index]); });
         }
         hashed_row_count_ += row_count;
-        hashed_group_count_ += group_cells_.size() - initial_group_count;
+        hashed_group_count_ += groups_.GetGroupCount() - initial_group_count;
         return assignment;
     }
 
     /// Like AssignRows, without a branch on whether a row starts a group.
     template <typename Function>
     GroupAssignment AssignRowsToNewGroups(uint32_t* cells, uint32_t row_count, const Function& find_group) {
-        const auto first_group = static_cast<uint32_t>(group_cells_.size());
+        const auto first_group = static_cast<uint32_t>(groups_.GetGroupCount());
         VectorArray<uint32_t> new_cells;
         VectorArray<uint32_t> new_indexes;
         uint32_t new_count = 0;
@@ -188,15 +198,15 @@ private:
             new_indexes[new_count] = index;
             new_count += static_cast<uint32_t>(group == kNoMatch);
         }
-        group_cells_.insert(group_cells_.end(), new_cells.data(), new_cells.data() + new_count);
-        row_counts_.resize(group_cells_.size());
-        for (size_t source_index = 0; source_index < first_rows_.size(); ++source_index) {
-            first_rows_[source_index].resize(group_cells_.size());
+        groups_.group_cells.insert(groups_.group_cells.end(), new_cells.data(), new_cells.data() + new_count);
+        groups_.row_counts.resize(groups_.GetGroupCount());
+        for (size_t source_index = 0; source_index < groups_.first_rows.size(); ++source_index) {
+            groups_.first_rows[source_index].resize(groups_.GetGroupCount());
             std::transform(new_indexes.data(), new_indexes.data() + new_count,
-                           first_rows_[source_index].data() + first_group,
+                           groups_.first_rows[source_index].data() + first_group,
                            [rows = batch_.GetRows(source_index)](uint32_t index) { return rows[index]; });
         }
-        for (int64_t* row_counts = row_counts_.data(); const uint32_t group : std::span(cells, row_count)) {
+        for (int64_t* row_counts = groups_.row_counts.data(); const uint32_t group : std::span(cells, row_count)) {
             ++row_counts[group];
         }
         return {.groups = {cells, row_count}};
@@ -204,21 +214,21 @@ private:
 
     GroupAssignment AssignRows(uint32_t* cells, uint32_t row_count) {
         if (cell_count_ >= kMinBranchFreeCellCount) {
-            return AssignRowsToNewGroups(cells, row_count,
-                                         [&](uint32_t index) -> uint32_t& { return cell_groups_[cells[index]]; });
+            return AssignRowsToNewGroups(
+                cells, row_count, [&](uint32_t index) -> uint32_t& { return groups_.cell_groups[cells[index]]; });
         }
         const uint32_t replica_mask = replica_count_ - 1;
         const auto cell_count = static_cast<uint32_t>(cell_count_);
         for (uint32_t index = 0; replica_mask > 0 && index < row_count; ++index) {
             cells[index] += (index & replica_mask) * cell_count;
         }
-        const uint32_t* cell_groups = cell_groups_.data();
-        int64_t* row_counts = row_counts_.data();
+        const uint32_t* cell_groups = groups_.cell_groups.data();
+        int64_t* row_counts = groups_.row_counts.data();
         for (size_t index = 0; index < row_count; ++index) {
             const uint32_t cell = cells[index];
             if (cell_groups[cell] == kNoMatch) [[unlikely]] {
-                AddGroup(cell, index);
-                row_counts = row_counts_.data();
+                groups_.AddGroup(cell, index);
+                row_counts = groups_.row_counts.data();
             }
             cells[index] = cell_groups[cell];
             ++row_counts[cells[index]];
@@ -226,28 +236,19 @@ private:
         return {.groups = {cells, row_count}};
     }
 
-    [[gnu::noinline]] void AddGroup(uint32_t cell, size_t row_index) {
-        cell_groups_[cell] = group_cells_.size();
-        group_cells_.push_back(cell);
-        row_counts_.push_back(0);
-        for (size_t source_index = 0; source_index < first_rows_.size(); ++source_index) {
-            first_rows_[source_index].push_back(batch_.GetRows(source_index)[row_index]);
-        }
-    }
-
     /// Fills the batch with the first row of each of the next groups, on which the group expressions are evaluated.
     bool WriteGroups() {
-        const size_t group_count = std::min(kVectorSize, group_cells_.size() - written_group_count_);
+        const size_t group_count = std::min(kVectorSize, groups_.GetGroupCount() - written_group_count_);
         if (group_count == 0) {
             return false;
         }
-        for (size_t source_index = 0; source_index < first_rows_.size(); ++source_index) {
-            std::copy_n(first_rows_[source_index].data() + written_group_count_, group_count,
+        for (size_t source_index = 0; source_index < groups_.first_rows.size(); ++source_index) {
+            std::copy_n(groups_.first_rows[source_index].data() + written_group_count_, group_count,
                         batch_.GetRows(source_index));
         }
         batch_.SetRowCount(group_count);
         for (Accumulator& accumulator : accumulators_) {
-            accumulator.WriteGroups(written_group_count_, row_counts_);
+            accumulator.WriteGroups(written_group_count_, groups_.row_counts);
         }
         written_group_count_ += group_count;
         return true;
@@ -255,22 +256,24 @@ private:
 
     ScanStep& child_;
     ScanBatch& batch_;
+    ScanPipeline& pipeline_;
+    std::vector<Slot> group_slots_;
     GroupCoder coder_;
+    DenseGroups groups_;
     std::deque<Accumulator> accumulators_;
     ChunkAggregator chunk_aggregator_;
     bool reads_chunks_ = false;
     bool has_read_chunks_ = false;  ///< In any row group.
+    bool has_summaries_ = false;
+    bool keeps_groups_ = false;  ///< For the next row group.
+    bool has_kept_groups_ = false;
     bool has_rows_ = false;
     uint64_t cell_count_ = 0;
     uint32_t replica_count_ = 1;
-    std::vector<uint32_t> cell_groups_;  ///< kNoMatch for a cell without rows.
-    bool is_sparse_ = false;             ///< If set, `sparse_cells_` replaces `cell_groups_`, and `cell_count_` is 0.
+    bool is_sparse_ = false;  ///< If set, `sparse_cells_` replaces `groups_.cell_groups`, and `cell_count_` is 0.
     SparseCells sparse_cells_;
     uint64_t hashed_row_count_ = 0;
     uint64_t hashed_group_count_ = 0;
-    std::vector<uint32_t> group_cells_;
-    std::vector<int64_t> row_counts_;                ///< By group.
-    std::vector<std::vector<uint32_t>> first_rows_;  ///< By source and group.
     size_t written_group_count_ = 0;
 };
 

@@ -40,7 +40,6 @@ public:
           coder_(pipeline, {slot}) {}
 
     void StartRowGroup() {
-        coder_.ClearConstants();
         cell_count_.reset();
         cell_entries_.clear();
         values_.reset();

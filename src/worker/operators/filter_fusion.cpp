@@ -211,10 +211,15 @@ const FilterOutcome* TryAddEncodedFilter(ScanPipeline& pipeline, const Expressio
 void FuseConjunct(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
     const FilterOutcome* outcome = TryAddEncodedFilter(pipeline, *predicate);
     const auto is_applied = [outcome] { return outcome != nullptr && *outcome != FilterOutcome::kNotApplicable; };
-    const auto is_uniform_in_runs = [is_applied, &pipeline, slots = ListReferencedSlots(*predicate)] {
+    std::vector<Slot> slots = ListReferencedSlots(*predicate);
+    const Slot next_slot = pipeline.GetBatch().GetColumnCount();
+    const auto select_rows = CreateRowPredicate(pipeline, std::move(predicate));
+    if (pipeline.GetBatch().GetColumnCount() > next_slot) {
+        slots = {next_slot};  // The predicate's own column, whose operands can be constants of the row group.
+    }
+    const auto is_uniform_in_runs = [is_applied, &pipeline, slots] {
         return is_applied() || pipeline.GetSelector().AreConstantInRuns(slots);
     };
-    const auto select_rows = CreateRowPredicate(pipeline, std::move(predicate));
     const auto select_unless_applied = [select_rows, is_applied, &batch = pipeline.GetBatch()](uint32_t* indexes) {
         return is_applied() ? batch.GetRowCount() : select_rows(indexes);
     };

@@ -20,10 +20,10 @@ public:
 
     GroupCoder(ScanPipeline& pipeline, const std::vector<Slot>& group_slots);
 
-    /// Must be called at the start of each row group.
-    void ClearConstants();
     /// Returns the cell count of the current row group, or 0 if it exceeds `max_cell_count`.
     uint64_t BindRowGroup(uint64_t max_cell_count);
+    /// Makes the cells that share their joined values consecutive, so that a run touches few cache lines of an array.
+    void OrderJoinedDigitsFirst();
     /// For each row of the batch, multiplies its element of `cells` by the cell count and adds its cell.
     void ComputeCells(uint32_t* cells, std::span<const Digit> omitted_digits = {});
     /// Lists the dimensions that are not constant in runs. Returns false if one of them is not a Digit.
@@ -39,14 +39,13 @@ private:
     };
 
     void AddColumnDimensions(Slot slot);
-    void AddExpressionDimensions(const duckdb::Expression& expression, Slot computed_slot);
+    void AddExpressionDimensions(const duckdb::Expression& expression);
 
-    /// Returns a timestamp in the bucket that holds all rows of the row group, if its statistics show one.
-    std::optional<int64_t> FindOnlyBucket(const Dimension& dimension);
+    /// Returns true if the statistics show that all rows of the row group lie in one bucket.
+    bool IsInOneBucket(const Dimension& dimension);
 
     ScanPipeline& pipeline_;
     ScanBatch& batch_;
-    std::map<Slot, Dimension> bucket_columns_;  ///< The computed columns that depend on one bucket alone.
     std::set<Slot> visited_slots_;
     std::set<Dimension> dimensions_;
     std::vector<std::pair<Dimension, FrameOfReference>> frames_;  ///< Omits the dimensions with only one bucket.

@@ -155,8 +155,10 @@ std::vector<Slot> AddKeyColumns(ScanPipeline& pipeline, const JoinKeys& keys, co
     return key_slots;
 }
 
-void PushKeysIntoScan(ScanPipeline& pipeline, JoinType join_type, const std::vector<Slot>& key_slots,
-                      const JoinKeys& keys, const InputRelation& input) {
+/// Returns the outcome of the filter that tests the whole key, or nullptr.
+const FilterOutcome* PushKeysIntoScan(ScanPipeline& pipeline, JoinType join_type, const std::vector<Slot>& key_slots,
+                                      const JoinKeys& keys, const InputRelation& input) {
+    const FilterOutcome* outcome = nullptr;
     for (size_t index = 0; index < key_slots.size(); ++index) {
         const Slot slot = pipeline.GetBatch().GetUncastSlot(key_slots[index]);
         const bool discards_unmatched_rows = join_type == JoinType::INNER || join_type == JoinType::SEMI;
@@ -165,11 +167,13 @@ void PushKeysIntoScan(ScanPipeline& pipeline, JoinType join_type, const std::vec
                 FuseComputedKeyFilter(pipeline, *keys.probe_expressions[index], input, keys.build_columns[index]);
             }
         } else if (discards_unmatched_rows) {
-            pipeline.GetSelector().AddKeyFilter(slot, pipeline.GetKeyIndex(input, {keys.build_columns[index]}));
+            outcome =
+                pipeline.GetSelector().AddKeyFilter(slot, pipeline.GetKeyIndex(input, {keys.build_columns[index]}));
         } else if (key_slots.size() == 1) {
             pipeline.GetSelector().RequestKeyIds(slot, pipeline.GetKeyIndex(input, keys.build_columns));
         }
     }
+    return key_slots.size() == 1 ? outcome : nullptr;
 }
 
 bool TryFuseEquiJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& node, size_t scan_child_index,
@@ -192,8 +196,12 @@ bool TryFuseEquiJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& node, size
     }
 
     const std::vector<Slot> key_slots = AddKeyColumns(pipeline, keys, *index);
-    PushKeysIntoScan(pipeline, join_type, key_slots, keys, input);
-    const JoinProbe probe(pipeline, *index, key_slots);
+    const FilterOutcome* filter_outcome = PushKeysIntoScan(pipeline, join_type, key_slots, keys, input);
+    JoinProbe probe(pipeline, *index, key_slots);
+    if (key_slots.size() == 1 && pipeline.GetTask().options.use_dimension_arrays) {
+        probe.SetKeyFilter(filter_outcome);
+        probe.SetDimension(input, keys.build_columns[0]);
+    }
     if (join_type == JoinType::MARK) {
         const Slot mark_slot = probe.AddMarkJoin(/*is_null_unknown=*/!keys.matches_nulls);
         pipeline.BindColumn({join.mark_index, 0}, mark_slot);

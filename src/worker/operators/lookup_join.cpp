@@ -177,10 +177,16 @@ bool JoinProbe::TryLookUpCodes(uint32_t* key_ids) const {
     return true;
 }
 
-void JoinProbe::AddProbeStep(ScanPipeline::RowPredicate predicate) const {
-    pipeline_.AddPredicate(std::move(predicate), [probe = *this, &selector = pipeline_.GetSelector()] {
+bool JoinProbe::AreAllRowsMatched() const {
+    return filter_outcome_ != nullptr && index_.HasIntegerKeys() &&
+           (*filter_outcome_ == FilterOutcome::kAllRows || *filter_outcome_ == FilterOutcome::kSomeRows);
+}
+
+void JoinProbe::AddProbeStep(ScanPipeline::RowPredicate predicate, std::function<bool()> keeps_all_rows) const {
+    pipeline_.AddPredicate(std::move(predicate), [probe = *this, &selector = pipeline_.GetSelector(),
+                                                  keeps_all_rows = std::move(keeps_all_rows)] {
         return selector.FindKeyIds(probe.key_slots_[0], probe.index_) != nullptr ||
-               selector.AreConstantInRuns(probe.key_slots_);
+               selector.AreConstantInRuns(probe.key_slots_) || (keeps_all_rows && keeps_all_rows());
     });
 }
 
@@ -192,7 +198,21 @@ size_t JoinProbe::AddMatchingJoin(const KeyRows* key_rows, bool keeps_unmatched_
         pipeline_.AddStep(std::make_unique<ExpandingJoin>(pipeline_, *this, *key_rows, unmatched_rows));
         return source_index;
     }
-    AddProbeStep([probe = *this, &batch, source_index, keeps_unmatched_rows](uint32_t* indexes) {
+    std::function<bool()> keeps_all_rows;
+    if (dimension_ != nullptr && index_.HasIntegerKeys() && pipeline_.IsScannedColumn(key_slots_[0]) &&
+        CodeArray::SupportsKeys(*dimension_->GetColumn(dimension_key_column_))) {
+        pipeline_.GetSelector().AddDimensionLookup({.source_index = source_index,
+                                                    .key_slot = key_slots_[0],
+                                                    .input = dimension_,
+                                                    .key_column = dimension_key_column_,
+                                                    .index = &index_});
+        keeps_all_rows = [probe = *this, &batch, keeps_unmatched_rows] {
+            const EncodedColumn& keys = batch.GetStorage(probe.key_slots_[0]);
+            return (keeps_unmatched_rows || probe.AreAllRowsMatched()) &&
+                   keys.GetEncoding() == ColumnEncoding::kFrameOfReference && keys.HasNarrowCodes();
+        };
+    }
+    const auto look_up_rows = [probe = *this, &batch, source_index, keeps_unmatched_rows](uint32_t* indexes) {
         const std::span input_rows(batch.GetRows(source_index), batch.GetRowCount());
         probe.LookUpKeys(input_rows.data());
         if (!keeps_unmatched_rows) {
@@ -203,7 +223,8 @@ size_t JoinProbe::AddMatchingJoin(const KeyRows* key_rows, bool keeps_unmatched_
             row = std::min(row, null_row);  // Replaces kNoMatch.
         }
         return input_rows.size();
-    });
+    };
+    AddProbeStep(look_up_rows, std::move(keeps_all_rows));
     return source_index;
 }
 

@@ -25,6 +25,7 @@ public:
 
     /// Returns the index of the column. Call it before the iteration.
     size_t AddColumn(uint32_t column_id, const duckdb::LogicalType& type);
+    [[nodiscard]] size_t GetColumnCount() const { return columns_.size(); }
     /// `filter` must outlive the iteration. AdvanceRowGroup can bind it to another column.
     void AddFilter(size_t column_index, ColumnFilter& filter);
     /// Makes GetBounds available for the column, and defers its loads until its values are first read.
@@ -54,6 +55,10 @@ public:
     }
     [[nodiscard]] const std::optional<ColumnBounds>& GetBounds(size_t column_index) const {
         return row_groups_.front().columns[column_index].bounds;
+    }
+    /// Requires HasNextRowGroup.
+    [[nodiscard]] const std::optional<ColumnBounds>& GetNextBounds(size_t column_index) const {
+        return row_groups_[1].columns[column_index].bounds;
     }
     /// Returns the deleted rows of the current row group. Its row count, statistics and columns include them.
     [[nodiscard]] std::vector<DeletedRange> ListDeletedRanges() const {

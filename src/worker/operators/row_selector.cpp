@@ -257,13 +257,23 @@ void RowSelector::SplitRunsByKey(uint32_t row_count) {
     }
 }
 
+const DimensionLookup* RowSelector::FindVaryingLookup(size_t source_index) {
+    const auto lookup = std::ranges::find(lookups_, source_index, &DimensionLookup::source_index);
+    const bool is_varying = lookup != lookups_.end() && FindKeyIds(lookup->key_slot, *lookup->index) == nullptr &&
+                            !IsConstantInRuns(lookup->key_slot);
+    return is_varying ? &*lookup : nullptr;
+}
+
 bool RowSelector::IsConstantInRuns(Slot slot) {
     if (const duckdb::Expression* expression = batch_.GetExpression(slot)) {
-        return AreConstantInRuns(ListReferencedSlots(*expression));
+        return batch_.IsConstant(slot) || AreConstantInRuns(ListReferencedSlots(*expression));
+    }
+    if (batch_.GetSourceIndex(slot) != kRowGroupSource) {
+        return FindVaryingLookup(batch_.GetSourceIndex(slot)) == nullptr;
     }
     const bool has_key_runs =
         run_filter_ != nullptr && run_filter_ != &key_id_filter_ && run_filter_->predicate->GetKeyIndex() != nullptr;
-    if (batch_.GetSourceIndex(slot) != kRowGroupSource || (has_key_runs && run_filter_->slot == slot)) {
+    if (has_key_runs && run_filter_->slot == slot) {
         return true;
     }
     const EncodedColumn& column = batch_.GetStorage(slot);

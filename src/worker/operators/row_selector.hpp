@@ -15,6 +15,16 @@ struct RunChunk {
     uint32_t row_count = 0;  ///< Of `mask`.
 };
 
+/// A join of a scanned column with the unique key of a dimension that satisfies CodeArray::SupportsKeys. The run
+/// kernels read the dimension's columns for each row of a chunk, so the key need not be constant in runs.
+struct DimensionLookup {
+    size_t source_index = 0;
+    Slot key_slot = 0;
+    const InputRelation* input = nullptr;
+    uint32_t key_column = 0;
+    const KeyIndex* index = nullptr;
+};
+
 /// The filter that selects the fewest rows through a run index supplies the candidates. The others test them, in
 /// ascending order of their observed pass rates. A filter on a dictionary evaluates every entry, so it is left to the
 /// later steps until the rows that pass the other filters are expected to outnumber the entries. Not thread-safe.
@@ -22,6 +32,8 @@ class RowSelector final : public ScanStep {
 public:
     /// The source of `batch` that holds the row numbers within the row group.
     static constexpr size_t kRowGroupSource = 0;
+    /// The sources from this index belong to joins.
+    static constexpr size_t kSourceCount = 2;
 
     struct RunStatistics {
         double run_count = 0;
@@ -51,6 +63,10 @@ public:
     /// Returns the key id in `index` of `slot`, or kNoMatch, for each row of the batch, or nullptr if they are
     /// unknown.
     [[nodiscard]] const uint32_t* FindKeyIds(Slot slot, const KeyIndex& index) const;
+
+    void AddDimensionLookup(const DimensionLookup& lookup) { lookups_.push_back(lookup); }
+    /// Returns the lookup that supplies `source_index` if its key varies within the runs of the row group, or nullptr.
+    const DimensionLookup* FindVaryingLookup(size_t source_index);
 
     /// Takes the place of StartRowGroup.
     void SelectRuns(uint32_t row_count);
@@ -115,6 +131,7 @@ private:
     std::vector<const RunChunk*> batch_chunks_;
     Slot zone_filter_slot_ = 0;
     std::function<std::optional<ValueRange>()> find_zone_range_;
+    std::vector<DimensionLookup> lookups_;
     Filter key_id_filter_;
     const Filter* run_filter_ = nullptr;
     std::vector<RowRun> runs_;

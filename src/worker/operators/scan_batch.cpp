@@ -151,8 +151,8 @@ duckdb::Vector& ScanBatch::ComputeVector(Slot slot) {
         return vectors_.data[slot];
     }
     duckdb::Vector& vector = OverwriteVector(slot);
-    if (column.constant) {
-        vector.Reference(*column.constant);
+    if (column.get_constant) {
+        vector.Reference(column.get_constant());
     } else if (column.expression) {
         if (column.try_evaluate && column.try_evaluate(vector)) {
             return vector;
@@ -225,6 +225,9 @@ bool ScanBatch::TryCombineOperands(const Column& column, bool is_speculative, In
 
 bool ScanBatch::TryComputeIntegers(Slot slot, bool is_speculative, IntegerVector& output) {
     const Column& column = columns_[slot];
+    if (column.get_constant) {  // An operation cannot fail on a timestamp that has a bucket.
+        return (!is_speculative || column.operation) && TryWidenVector(ComputeVector(slot), row_count_, output);
+    }
     if (!column.expression && GetStorage(slot).GetEncoding() == ColumnEncoding::kFrameOfReference) {
         column.storage->ReadIntegers(GetSelection(slot), output);
         return true;

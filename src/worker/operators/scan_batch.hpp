@@ -36,8 +36,11 @@ public:
     Slot AddColumn(const duckdb::LogicalType& type);
 
     void ReleaseStorage(Slot slot) { columns_[slot].storage.reset(); }
-    /// While `value` is set, it replaces the evaluation of the computed column.
-    void SetConstant(Slot slot, std::optional<duckdb::Value> value) { columns_[slot].constant = std::move(value); }
+    /// While `get_value` is set, its result replaces the evaluation of the computed column.
+    void SetConstant(Slot slot, std::function<const duckdb::Value&()> get_value) {
+        columns_[slot].get_constant = std::move(get_value);
+    }
+    [[nodiscard]] bool IsConstant(Slot slot) const { return columns_[slot].get_constant != nullptr; }
     /// `try_evaluate` runs before each evaluation of the computed column by DuckDB, and replaces it if it returns true.
     void SetEvaluator(Slot slot, std::function<bool(duckdb::Vector&)> try_evaluate) {
         columns_[slot].try_evaluate = std::move(try_evaluate);
@@ -91,7 +94,7 @@ private:
         duckdb::unique_ptr<duckdb::Expression> expression;
         std::unique_ptr<duckdb::ExpressionExecutor> executor;
         std::optional<Operation> operation;  ///< Equivalent to `expression`.
-        std::optional<duckdb::Value> constant;
+        std::function<const duckdb::Value&()> get_constant;
         std::function<bool(duckdb::Vector&)> try_evaluate;
         std::vector<Slot> operand_slots;  ///< Of `operation`, of a conditional operation or of a NULL test.
         std::unique_ptr<duckdb::VectorCache> vector_buffer;

@@ -124,7 +124,12 @@ ScanOptions GetScanOptions(const PassRunner& runner) {
             .use_vector_arithmetic = !runner.IsDisabled("vector_arithmetic"),
             .use_dense_aggregation = !runner.IsDisabled("dense_aggregation"),
             .use_run_kernels = !runner.IsDisabled("run_kernels"),
-            .use_top_n_threshold = !runner.IsDisabled("top_n_threshold")};
+            .use_top_n_threshold = !runner.IsDisabled("top_n_threshold"),
+            .use_dimension_arrays = !runner.IsDisabled("dimension_arrays"),
+            .use_row_group_constants = !runner.IsDisabled("row_group_constants"),
+            .use_scatter_kernels = !runner.IsDisabled("scatter_kernels"),
+            .use_shared_groups = !runner.IsDisabled("shared_groups"),
+            .use_summary_arrays = !runner.IsDisabled("summary_arrays")};
 }
 
 PlanPointer BindScan(duckdb::ClientContext& context, PlanPointer plan, ScanTask& task) {

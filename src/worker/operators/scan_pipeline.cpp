@@ -136,6 +136,9 @@ Slot ScanPipeline::AddResolvedExpression(duckdb::unique_ptr<duckdb::Expression> 
     const Slot first_slot = batch_.GetColumnCount();
     const Slot result_slot = batch_.AddComputedColumn(std::move(expression));
     for (Slot slot = first_slot; slot < batch_.GetColumnCount(); ++slot) {
+        if (task_.options.use_row_group_constants) {
+            constants_.AddColumn(slot);
+        }
         if (auto reset_cache = AddExpressionCache(*this, slot)) {
             cache_resets_.push_back(std::move(reset_cache));
         }
@@ -201,6 +204,7 @@ bool ScanPipeline::StartNextRowGroup() {
     for (Slot slot = 0; IsScannedColumn(slot); ++slot) {
         batch_.ReleaseStorage(slot);
     }
+    constants_.StartRowGroup();
     for (const auto& reset_cache : cache_resets_) {
         reset_cache();
     }

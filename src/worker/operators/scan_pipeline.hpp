@@ -4,6 +4,7 @@
 #include <duckdb/planner/column_binding_map.hpp>
 
 #include "plan/plan_leaves.hpp"
+#include "worker/operators/row_group_constants.hpp"
 #include "worker/operators/row_group_cursor.hpp"
 #include "worker/operators/row_selector.hpp"
 
@@ -31,6 +32,7 @@ public:
     [[nodiscard]] ScanBatch& GetBatch() { return batch_; }
     [[nodiscard]] RowGroupCursor& GetCursor() { return cursor_; }
     [[nodiscard]] RowSelector& GetSelector() { return selector_; }
+    [[nodiscard]] const RowGroupConstants& GetConstants() const { return constants_; }
     [[nodiscard]] bool IsScannedColumn(Slot slot) const { return slot < scanned_column_ids_.size(); }
     [[nodiscard]] std::optional<Slot> FindScannedColumn(uint32_t column_id) const;
 
@@ -79,6 +81,7 @@ private:
     RowGroupCursor cursor_;
     ScanBatch batch_;
     RowSelector selector_;
+    RowGroupConstants constants_{context_, batch_, cursor_};
     std::vector<std::unique_ptr<ScanStep>> steps_;
     std::vector<uint32_t> scanned_column_ids_;  ///< By slot.
     duckdb::column_binding_map_t<Slot> binding_slots_;

@@ -23,6 +23,11 @@ struct ScanOptions {
     bool use_dense_aggregation = true;
     bool use_run_kernels = true;
     bool use_top_n_threshold = true;
+    bool use_dimension_arrays = true;
+    bool use_row_group_constants = true;
+    bool use_scatter_kernels = true;
+    bool use_shared_groups = true;
+    bool use_summary_arrays = true;
 };
 
 /// What one task's scan reads. It must outlive the plan's execution.

@@ -144,6 +144,26 @@ protected:
                                       GetParam()));
         harness = std::make_unique<ScanHarness>(database, "runs", 30000, 6000);
     }
+
+    [[nodiscard]] static std::string GetSortKey() { return GetParam().substr(0, GetParam().find(',')); }
+
+    /// Compares summaries with DuckDB's distinct count and median. `source` follows the select list, and has no GROUP
+    /// BY.
+    ScanExecution ExpectCorrectSummaries(const std::string& keys, const std::string& argument,
+                                         const std::string& filter, const std::string& source,
+                                         const ScanOptions& options = {}) {
+        const auto plan = harness->PlanQuery(std::format(
+            "SELECT key, __splitplan_count_set(__splitplan_merge_sets(s)), "
+            "__splitplan_finalize_median(__splitplan_merge_histograms(h)), sum(n) FROM (SELECT hash({0}) AS key, "
+            "__splitplan_collect_set({1}) {2} s, __splitplan_collect_histogram({1}) {2} h, count(*) n {3} "
+            "GROUP BY {0}) GROUP BY 1",
+            keys, argument, filter, source));
+        return ExpectCorrectResult(
+            std::format(
+                "SELECT hash({0}), count(DISTINCT {1}) {2}, median({1}) {2}, count(*)::HUGEINT {3} GROUP BY {0}", keys,
+                argument, filter, source),
+            plan, options);
+    }
 };
 
 TEST_P(RunKernelsTest, MatchesDuckDbOnRandomAggregates) {
@@ -160,7 +180,8 @@ TEST_P(RunKernelsTest, MatchesDuckDbOnRandomAggregates) {
             draw_operand() + choose({" < ", " <= ", " = ", " <> ", " >= ", " > "}) + draw_operand();
         return choose({comparison, comparison, comparison, comparison, "f.flag", "b.flag", "f.label IN ('1', 'x')",
                        "f.label = '22'", "f.v IN (1, 5, 9, 12, 40, 41)", "f.id < 9000", "f.v < b.extreme",
-                       "f.stepped <> b.extreme", "f.day >= b.day", "b.label <> 'x'"});
+                       "f.stepped <> b.extreme", "f.amount > b.long_k", "f.stepped <= b.amount", "f.day >= b.day",
+                       "b.label <> 'x'"});
     };
     const auto draw_aggregate = [&] {
         std::string argument = draw_operand() + choose({" + ", " - ", " * ", " * "}) + draw_operand();
@@ -171,7 +192,7 @@ TEST_P(RunKernelsTest, MatchesDuckDbOnRandomAggregates) {
                        "min(" + argument + ")", "max(" + argument + ")", "count_if(" + draw_condition() + ")"}) +
                choose({"", " FILTER (" + draw_condition() + ")"}) + " + 0";  // Normalizes -0.0.
     };
-    const std::string key = GetParam().substr(0, GetParam().find(','));
+    const std::string key = GetSortKey();
     for (int iteration = 0; iteration < 300 && !HasFailure(); ++iteration) {
         std::string sql = "SELECT " + choose({"", "b.label, ", "f.k, ", "b.v % 3, "});
         sql += choose({"", "", "f.g, ", "f.label, ", "f.flag, ", "f.flag, f.k // 2, ", "year(f.moment), "});
@@ -213,7 +234,7 @@ TEST_P(RunKernelsTest, FindsRunsAmongMoreKeysThanCodes) {
 }
 
 TEST_P(RunKernelsTest, SeparatesNullKeysFromUnmatchedKeys) {
-    const std::string key = GetParam().substr(0, GetParam().find(','));
+    const std::string key = GetSortKey();
     for (const char* source : {"plans", "plans WHERE k < 9", "duplicates", "nothing"}) {
         for (const std::string& condition :
              {std::format("{0} IN (SELECT {0} FROM {1})", key, source),
@@ -230,9 +251,128 @@ TEST_P(RunKernelsTest, AppliesToJoinsOnTheSortKey) {
     const std::string sql = std::format(R"(
         SELECT b.label, f.flag, count(*) FILTER (f.v > b.long_k), sum(f.amount * b.amount), sum(f.v * b.ratio)
         FROM runs f JOIN plans b USING ({}) WHERE f.label <> 'x' GROUP BY ALL)",
-                                        GetParam().substr(0, GetParam().find(',')));
+                                        GetSortKey());
     EXPECT_LT(3 * ExpectCorrectResult(sql).scan_output_row_count,
               ExpectCorrectResult(sql, {.use_run_kernels = false}).scan_output_row_count);
+}
+
+/// `dense` has every value of `f.v`. `gaps` lacks some, and has a NULL key and keys outside their range.
+constexpr auto kCreateDimensions = R"(
+    CREATE TABLE dense AS SELECT * REPLACE ((id - 120)::INTEGER AS k) FROM generate_rows(100, 100);
+    CREATE TABLE gaps AS SELECT * REPLACE (nullif(id - 530, 4)::INTEGER AS k) FROM generate_rows(500, 700) WHERE id % 7 > 0;
+    CREATE TABLE inner_range AS FROM gaps WHERE k BETWEEN 0 AND 60;
+    CREATE TABLE repeated AS FROM dense UNION ALL FROM few;)";
+
+TEST_P(RunKernelsTest, MatchesDuckDbOnRandomGroupsAndDimensions) {
+    RunSql(reference, kCreateDimensions);
+    RunSql(reference,
+           "CREATE TABLE complete AS SELECT * REPLACE (coalesce(v, 3) AS v, coalesce(amount, 1) AS amount) FROM runs");
+    std::mt19937 random(2);
+    const auto choose = [&](std::initializer_list<std::string> items) {
+        return items.begin()[random() % items.size()];
+    };
+    const auto draw_aggregate = [&] {
+        const std::string argument = choose({"f.amount", "f.amount", "f.stepped", "f.id", "f.v * b.v", "f.ratio", "d.v",
+                                             "d.amount", "d.long_k - f.v", "d.extreme"});
+        return choose({"count(*)", "count(" + argument + ")", "sum(" + argument + ")", "sum(" + argument + ")",
+                       "min(" + argument + ")", "max(" + argument + ")"}) +
+               choose({"", "", " FILTER (f.flag)", " FILTER (d.v > b.v)"}) + " + 0";
+    };
+    for (const std::string table : {"runs", "complete"}) {
+        harness = std::make_unique<ScanHarness>(database, table, 30000, 12000);
+        for (int iteration = 0; iteration < 150 && !HasFailure(); ++iteration) {
+            std::string sql = "SELECT " + choose({"", "b.label, "});
+            sql +=
+                choose({"", "f.v, ", "f.day, f.flag, ", "d.label, ", "d.flag, ", "upper(d.label), f.g, ", "d.token, "});
+            sql += draw_aggregate() + ", ";
+            sql += draw_aggregate();
+            sql += std::format(" FROM {0} f {1} JOIN plans b ON f.{2} = b.{2} ", table, choose({"", "LEFT"}),
+                               GetSortKey());
+            sql += choose({"", "LEFT"}) + " JOIN " +
+                   choose({"dense", "dense", "gaps", "gaps", "inner_range", "repeated", "nothing"});
+            sql += " d ON d.k = " + choose({"f.v", "f.v", "f.stepped"});
+            sql += choose({"", "", " WHERE f.label <> 'x'", " WHERE f.stepped IN (SELECT k FROM gaps)"});
+            ExpectCorrectResult(sql + " GROUP BY ALL");
+        }
+    }
+}
+
+TEST_P(RunKernelsTest, ComputesSummariesByDimension) {
+    RegisterSummaryFunctions(*database.instance);
+    RunSql(reference, kCreateDimensions);
+    for (const char* join : {"JOIN dense", "LEFT JOIN gaps"}) {
+        const auto source = std::format("FROM runs f JOIN plans b USING ({}) {} d ON d.k = f.v", GetSortKey(), join);
+        for (const char* keys : {"b.flag", "b.label, d.flag", "d.label, f.g", "f.day"}) {
+            for (const char* argument : {"f.v", "f.stepped", "f.id - 20000", "-f.id", "d.v", "b.v", "f.extreme"}) {
+                for (const char* filter : {"", "FILTER (f.flag)"}) {
+                    ExpectCorrectSummaries(keys, argument, filter, source);
+                }
+                ExpectCorrectSummaries(keys, argument, "", source, {.use_run_kernels = false});
+            }
+        }
+    }
+}
+
+TEST_P(RunKernelsTest, MergesBitmapsOfDistantRanges) {
+    RegisterSummaryFunctions(*database.instance);
+    for (const char* offset : {"0", "id // 6000 * -3000", "id // 6000 * 1000000000",
+                               "if(id // 6000 % 2 = 0, -9223372036854775808, 9223372036854770808)"}) {
+        RunSql(reference, std::format("CREATE OR REPLACE TABLE ranges AS SELECT flag, (id % 5000 + {})::BIGINT AS x "
+                                      "FROM unsorted ORDER BY id",
+                                      offset));
+        harness = std::make_unique<ScanHarness>(database, "ranges", 6000, 6000);
+        ExpectCorrectSummaries("flag", "x", "", "FROM ranges");
+        ExpectCorrectSummaries("1 + 1", "x", "", "FROM ranges");
+    }
+    EXPECT_TRUE(reference.Query("SELECT __splitplan_count_set([5, 5, 2, 1])")->HasError());
+    EXPECT_TRUE(
+        reference.Query("SELECT __splitplan_merge_sets([9223372036854775807, 9223372036854775807, 1, 1])")->HasError());
+}
+
+TEST_P(RunKernelsTest, KeepsJoinedGroupsAcrossRowGroups) {
+    const auto sql =
+        std::format("SELECT b.label, count(*), sum(f.v), min(f.amount) FROM runs f JOIN plans b USING ({}) GROUP BY 1",
+                    GetSortKey());
+    EXPECT_LT(ExpectCorrectResult(sql).scan_output_row_count,
+              ExpectCorrectResult(sql, {.use_shared_groups = false}).scan_output_row_count);
+    // Each row group's sum fits in 64 bits, but the total does not.
+    RunSql(reference, "CREATE TABLE large AS SELECT 700000000000000 + id AS x, id % 50 AS y FROM unsorted");
+    harness = std::make_unique<ScanHarness>(database, "large", 6000, 6000);
+    ExpectCorrectResult("SELECT sum(x) FROM large");
+    ExpectCorrectResult("SELECT y, sum(x) FROM large GROUP BY 1");
+}
+
+TEST_P(RunKernelsTest, SumsWideCodesOfManyRowsPerCell) {
+    RunSql(reference,
+           "CREATE TABLE wide AS SELECT if(i % 1000 > 0, 0, i // 1000) AS k, if(i = 5, -5, 4294967000 - i % 3) AS x "
+           "FROM range(200000) t(i)");
+    harness = std::make_unique<ScanHarness>(database, "wide", 200000, 200000);
+    ExpectCorrectResult("SELECT k, count(*), sum(x) FROM wide GROUP BY 1");
+}
+
+TEST_P(RunKernelsTest, TreatsTheDateOfARowGroupAsAConstant) {
+    // The third day has a NULL, and the last row group has two days.
+    RunSql(reference, R"(
+        CREATE TABLE days AS SELECT k, v,
+            TIMESTAMP '1969-12-29' + to_days(id // 8000 + (id = 39999)::INTEGER) + to_seconds(nullif(id, 17000)) AS moment
+        FROM runs ORDER BY id // 8000, k;
+        CREATE TABLE daily AS SELECT k, DATE '1969-12-29' + i::INTEGER AS day, v + i AS bound, label
+        FROM plans, range(6) t(i) WHERE (k + i) % 4 > 0)");
+    harness = std::make_unique<ScanHarness>(database, "days", 4000, 4000);
+    for (const char* join : {"", "LEFT"}) {
+        ExpectCorrectResult(
+            std::format("SELECT label, count(*), count(*) FILTER (v > bound) FROM days f {} JOIN daily b ON f.k = b.k "
+                        "AND moment::DATE = day GROUP BY 1",
+                        join));
+    }
+    for (const char* key : {"year(moment)", "moment::DATE", "dayname(moment)", "year(moment) + hour(moment)",
+                            "coalesce(month(moment), 0)", "if(year(moment) = 1970, moment, NULL)::DATE"}) {
+        ExpectCorrectResult(
+            std::format("SELECT {}, sum(v) FROM days WHERE k > 20 OR isodow(moment) <> 2 GROUP BY 1", key));
+        ExpectCorrectResult(std::format("SELECT {}, sum(v) FROM days WHERE k = 0 GROUP BY 1", key));
+    }
+    ExpectQueryFailure("SELECT time_bucket(INTERVAL 0 DAY, moment), count(*) FROM days GROUP BY 1");
+    ExpectCorrectResult("SELECT time_bucket(INTERVAL 0 DAY, moment), count(*) FROM days WHERE k + v > 999 GROUP BY 1");
 }
 
 INSTANTIATE_TEST_SUITE_P(SortOrders, RunKernelsTest, testing::Values("k, id", "code, token"));
@@ -339,7 +479,7 @@ TEST_P(ScanResultsTest, ComputesDistinctCountsAndMediansFromSummaries) {
             const auto source =
                 std::format("FROM facts JOIN (SELECT g, id AS n FROM uniques) USING (g) GROUP BY {}", keys);
             auto plan = harness->PlanQuery(std::format(
-                "SELECT count(*), sum(hash(t)) FROM (SELECT key, len(__splitplan_merge_sets(s)), "
+                "SELECT count(*), sum(hash(t)) FROM (SELECT key, __splitplan_count_set(__splitplan_merge_sets(s)), "
                 "__splitplan_finalize_median(__splitplan_merge_histograms(h)) FROM (SELECT hash({0}) AS key, "
                 "__splitplan_collect_set({1}) s, __splitplan_collect_histogram({1}) FILTER (flag) h {2}) GROUP BY 1) t",
                 keys, argument, source));
@@ -364,7 +504,7 @@ TEST_P(ScanResultsTest, MergesSummariesOfGroupingSets) {
                 "FROM facts {}) t",
                 aggregate, clauses);
         };
-        auto plan = harness->PlanQuery(make_sql("len(__splitplan_merge_sets([id // 3]))"));
+        auto plan = harness->PlanQuery(make_sql("__splitplan_count_set(__splitplan_merge_sets([id // 3]))"));
         for (const SpillMode spill_mode : {SpillMode::kAtLimit, SpillMode::kEager}) {
             plan.spill_mode = spill_mode;
             ExpectCorrectResult(make_sql("count(DISTINCT id // 3)"), plan, {});
@@ -377,8 +517,8 @@ TEST_P(ScanResultsTest, DividesPartitionsOfSummariesThatExceedMemory) {
     LimitTaskMemory();
     const std::string source =
         " FROM (SELECT id, unnest(range(120)) AS n FROM facts) GROUP BY id, n // 2 * 2 + n // 90 * (n % 2)) t";
-    auto plan =
-        harness->PlanQuery("SELECT count(*), sum(hash(t)) FROM (SELECT id, len(__splitplan_merge_sets([n]))" + source);
+    auto plan = harness->PlanQuery(
+        "SELECT count(*), sum(hash(t)) FROM (SELECT id, __splitplan_count_set(__splitplan_merge_sets([n]))" + source);
     EXPECT_THAT([&] { harness->ExecutePlan(plan, {}, [](duckdb::DataChunk&) {}); },
                 ThrowsErrorCode(ErrorCode::kLimitExceeded));
     plan.spill_mode = SpillMode::kEager;

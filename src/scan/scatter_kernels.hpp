@@ -1,0 +1,55 @@
+// Inner loops that read or update an array at an index that each row supplies. Dispatched at run time like those of
+// kernels.hpp. Every array with one element per row is a VectorArray.
+#pragma once
+
+#include "scan/mask_kernels.hpp"
+
+namespace splitplan {
+
+/// Writes `table[code]` for each of `codes`, and the last element of `table` for a larger code.
+void TranslateCodes(std::span<const uint32_t> codes, std::span<const uint32_t> table, uint32_t* output);
+void TranslateCodes(std::span<const uint32_t> codes, std::span<const uint8_t> table, uint32_t* output);
+
+/// Writes the offset from `range.minimum` of the value of each of `codes`, or kNoMatch for NULL and for a value outside
+/// `range`, whose width must be below kNoMatch.
+void ConvertToOffsets(std::span<const uint32_t> codes, FrameOfReference frame, ValueRange range, uint32_t* offsets);
+
+/// Writes `codes[i] * factor + addends[i]`. `output` can be either input.
+void MultiplyAddCodes(std::span<const uint32_t> codes, uint32_t factor, const uint32_t* addends, uint32_t* output);
+
+/// Writes the indexes of the set bits among the first `row_count` of `mask`. Returns their count.
+size_t ListMaskedRows(const RowMask& mask, size_t row_count, uint32_t* indexes);
+
+/// Copies the `codes` that `mask` selects, and writes kNoMatch for the others.
+void KeepMaskedCodes(std::span<const uint32_t> codes, const RowMask& mask, uint32_t* output);
+
+/// The rows for which AddToCells updates a cell.
+struct CellUpdates {
+    const uint32_t* cells = nullptr;
+    const uint32_t* codes = nullptr;
+    uint64_t increment = 0;
+    const uint32_t* indexes = nullptr;  ///< Of the rows in `cells` and `codes`. nullptr selects the first `count`.
+    size_t count = 0;
+};
+
+/// Adds each row's code and `increment` to `words[cell]`. Writes the index of each row that found 0 there, and returns
+/// their count.
+size_t AddToCells(const CellUpdates& updates, uint64_t* words, uint32_t* first_indexes);
+
+/// An array with `stride` elements per group, of which the first stands for the value `base`. The kIgnoredWordCount
+/// words before the groups absorb the rows of the group kNoMatch.
+struct SummaryArray {
+    static constexpr uint32_t kIgnoredWordCount = 64;
+
+    uint64_t* words = nullptr;
+    int64_t base = 0;
+    uint32_t stride = 0;
+};
+
+/// Sets the bit of each of `values` in its group. The elements of `array` are bits, and fewer than 2^32.
+void SetValueBits(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array);
+
+/// Increments the word of each of `values` in its group.
+void CountValues(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array);
+
+}  // namespace splitplan

@@ -1,0 +1,44 @@
+"""Generates aggregates of the largest remote table, joined with dimensions: the shape that the run kernels execute."""
+
+from fuzzer.queries import Query, QueryGenerator
+
+AGGREGATES_BY_KIND = {
+    "integer": ["count({})", "count(DISTINCT {})", "count(DISTINCT {})", "median({})", "sum({})", "min({})", "max({})"],
+    "decimal": ["sum({})", "max({})"],
+    "time": ["count({})", "min({})"],
+}
+KEYS_BY_KIND = {
+    "integer": ["{}"],
+    "string": ["{}", "upper({})"],
+    "boolean": ["{}"],
+    "time": ["year({})", "{}::DATE", "month({})"],
+}
+
+
+class StarQueryGenerator(QueryGenerator):
+    def generate_query(self):
+        *dimensions, facts = sorted(self.tables, key=lambda table: table.row_count)
+        columns = {f"f.{name}": kind for name, kind in facts.columns.items()}
+        foreign_keys = [name for name, kind in columns.items() if kind == "integer" and name != "f.id"]
+        source = f"wh.{facts.name} f"
+        for index, table in enumerate(self.random.sample(dimensions, self.random.choice([0, 1, 1, 2]))):
+            schema, join_type = self.random.choice(["", "wh."]), self.random.choice(["INNER", "LEFT"])
+            source += (
+                f" {join_type} JOIN {schema}{table.name} d{index} ON {self.random.choice(foreign_keys)} = d{index}.id"
+            )
+            columns |= {f"d{index}.{name}": kind for name, kind in table.columns.items()}
+        items = [self.apply_template(columns, KEYS_BY_KIND) for _ in range(self.random.choice([0, 1, 1, 2]))]
+        for _ in range(self.random.randint(1, 3)):
+            aggregate = self.apply_template(columns, AGGREGATES_BY_KIND)
+            items.append(aggregate + self.random.choice(["", "", f" FILTER ({self.generate_comparison(columns)})"]))
+        select_list = ", ".join(f"{item} AS c{index}" for index, item in enumerate(items))
+        condition = self.random.choice(["true", "true", self.generate_comparison(columns)])
+        return Query(f"SELECT {select_list}, count(*) AS row_count FROM {source} WHERE {condition} GROUP BY ALL")
+
+    def apply_template(self, columns, templates_by_kind):
+        name = self.random.choice([name for name, kind in columns.items() if kind in templates_by_kind])
+        return self.random.choice(templates_by_kind[columns[name]]).format(name)
+
+    def generate_comparison(self, columns):
+        operand = self.apply_template(columns, {"integer": ["{}"], "decimal": ["{}"], "time": ["year({}) - 2020"]})
+        return f"{operand} {self.random.choice(['<', '>=', '<>'])} {self.random.choice([0, 3, 6, 40])}"
