@@ -59,7 +59,17 @@ A correction discarded every part that it touched, which at 60 TB is a month of 
 | **Subtract before the commit, and replace the affected view segments in it** | Chosen. It needs no new stored state, and its fallback is the old behaviour. |
 
 The deleted rows are the same file with the complement of its deletion vector. Their view rows are stored with one more column, which the
-part's segments read as NULL, so that one scan reads both. The added latency of a correction was not measured.
+part's segments read as NULL, so that one scan reads both.
+
+Three deletions of 20 scattered rows from a table of 5 million rows with four views, on two workers of one thread and a busy machine, first with the new build and then with the old:
+
+| | `6fb4b1f8` | With subtraction |
+|---|---|---|
+| Latency of `load --replace-where`, s | 0.43, 0.51, 0.64 | 0.97, 0.91, 1.19 |
+| Rows still covered by two aggregate views and a projection | None | All |
+| By the top 100 per route and week | None | None |
+
+The top-rows view stores about 5% of these rows, so a deletion of 20 probably hits one, and at this size one part covers the table.
 
 ## Compaction and large tables
 
@@ -71,3 +81,8 @@ instead of 340 times. Without a limit, one discard would uncover the whole table
 Only the planner's unit tests cover these sizes.
 
 Not built: one scan for all new views, which needs a query with several results.
+
+## Fuzzing
+
+`fuzzer.views --first-seed 501 --seed-count 6 --change-count 24 --query-count 50` found no difference in 7,200 queries. 3,252 read a view and 546 an automatic
+one, and 42 parts were corrected. Two more seeds, in which most changes were corrections, had no difference in 1,500 queries and 93 corrected parts.
