@@ -31,6 +31,16 @@ Client CPU time with 4 threads, in a new process. The machine had a load of 100 
 | Local aggregate of 50,000 rows, mean of 50, ms | 39.7 | 24.5 | 12.3 |
 | q08 on the 2 GB file, first (it also records the cache) and repeated, s | | | 8.18, 0.038 |
 
+q08 against 2 million shipments, alternating with plain DuckDB on the same files, at a load of 95 to 125. Cells are wall / CPU seconds of the client.
+
+| Threads | Plain DuckDB | First query | Repeated |
+|---|---|---|---|
+| 4 | 8.65 / 8.37, 8.25 / 7.86, 7.24 / 7.96 | 13.87 / 8.29, 9.93 / 7.57, 9.08 / 7.32 | 0.020 to 0.039 / 0.01 |
+| 16 | 5.19 / 8.31, 4.95 / 8.75, 3.81 / 8.48 | 8.37 / 8.32, 6.90 / 8.41, 7.66 / 9.33 | 0.029 to 0.049 / 0.01 |
+
+The first query takes 0.92 to 1.10 times plain DuckDB's CPU time, and 1.2 to 2.0 times its wall time. Both got under two cores, so the target of 1.5 times
+needs an idle machine to confirm. The first pass is 3.1 to 3.7 s of that CPU time.
+
 ## Decisions
 
 - A column with two readings gets the type of the readings other than text, and fails when its scan starts. With `VARCHAR`, `sum(rate)` failed to bind, and
