@@ -66,6 +66,18 @@ public:
         WriteReplies();
     }
 
+    void CancelCall(uint64_t call_id) {
+        std::stop_source stop_source(std::nostopstate);
+        {
+            const MutexLock lock(mutex_);
+            if (const auto entry = calls_.find(call_id); entry != calls_.end()) {
+                entry->second.has_ended = true;
+                stop_source = entry->second.stop_source;
+            }
+        }
+        stop_source.request_stop();
+    }
+
     void RemoveCall(uint64_t call_id) {
         const MutexLock lock(mutex_);
         calls_.erase(call_id);
@@ -159,18 +171,6 @@ private:
         return is_new ? std::optional(entry->second.stop_source.get_token()) : std::nullopt;
     }
 
-    void CancelCall(uint64_t call_id) {
-        std::stop_source stop_source(std::nostopstate);
-        {
-            const MutexLock lock(mutex_);
-            if (const auto entry = calls_.find(call_id); entry != calls_.end()) {
-                entry->second.has_ended = true;
-                stop_source = entry->second.stop_source;
-            }
-        }
-        stop_source.request_stop();
-    }
-
     void QueueReply(uint64_t call_id, CallState& call, proto::WorkerReply reply) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
         call.has_ended = reply.is_last();
         if (!call.is_one_way && !is_closed_) {
@@ -238,6 +238,10 @@ void IncomingCall::FinishCall(const grpc::Status& status) {
     RecordResult(status);
     proto::WorkerReply reply = MakeLastReply(status);
     stream_->SendReplies(call_id_, {&reply, 1});
+    if (!status.ok()) {
+        stream_->CancelCall(
+            call_id_);  // The caller cannot cancel a call that has ended, so its other tasks would run on.
+    }
 }
 
 void IncomingCall::RunStep(const std::function<void()>& step) {

@@ -130,6 +130,15 @@ TEST_F(WorkerStreamTest, FailedMalformedAndCancelledCallsDoNotAffectOthers) {
     EXPECT_EQ(WaitForResult(surviving_calls).error(), "");
 }
 
+TEST_F(WorkerStreamTest, FailedCallStopsItsRemainingWork) {
+    TaskCalls calls;
+    calls.StartCall(callee_, MakeEchoRequest("holder"));
+    const auto call = worker_->WaitForHeldCall();
+    call->RunStep([] { throw Error(ErrorCode::kLimitExceeded, "a result is too large"); });
+    EXPECT_THAT(WaitForResult(calls).error(), StartsWith("LIMIT_EXCEEDED"));
+    EXPECT_TRUE(call->GetStopToken().stop_requested());
+}
+
 TEST_F(WorkerStreamTest, BrokenStreamFailsItsCallsAtBothEndsAndIsReplaced) {
     EXPECT_EQ(RunCall().error(), "");
     TaskCalls calls;
