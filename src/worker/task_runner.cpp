@@ -30,7 +30,9 @@ namespace {
 
 void RecordFailure(const StageContext& stage, const std::exception& exception, proto::TaskResult& result) {
     const Error error = ConvertExecutionError(exception);
-    std::string& message = *result.mutable_error() = error.what();
+    // A message can quote a whole value, and would delay every other reply on the worker's stream.
+    constexpr size_t kMaxErrorBytes = 64 << 10;
+    std::string& message = *result.mutable_error() = std::string_view(error.what()).substr(0, kMaxErrorBytes);
     // DuckDB's messages quote excerpts that can end inside a character, which a protobuf string cannot.
     duckdb::Utf8Proc::MakeValid(message.data(), message.size());
     if (error.GetCode() != ErrorCode::kCancelled) {
@@ -165,14 +167,16 @@ private:
         profiler_.FinishPlan();
     }
 
-    void StoreSegments() {
+    void StoreSegments() try {
         const uint32_t input_id = stage_.request.stage().inputs(0).input_id();
         StoreTaskSegments({.stage = stage_,
                            .row_count = CountPartitionedRows(task_)[input_id],
                            .memory_limit_bytes = stage_.worker.operator_memory.GetTaskLimitBytes(),
-                           .open_input = std::bind_front(&TaskExecution::OpenInput, this, input_id),
+                           .open_input = std::bind_front(&TaskExecution::OpenGuardedInput, this, input_id),
                            .run_blocking = scan_task_.run_blocking,
                            .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &*output_)});
+    } catch (const duckdb::Exception& exception) {
+        throw ConvertExecutionError(exception);  // PrepareRestart must see a full disk.
     }
 
     [[nodiscard]] TaskFootprint GetFootprint() const {

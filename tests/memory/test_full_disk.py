@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -16,19 +17,22 @@ ROW_COUNT = 3_000_000
 COLUMN_NAMES = [f"value_{index}" for index in range(8)]
 
 
+def load_events(cluster):
+    columns = ", ".join(f"hash(range, '{name}') AS {name}" for name in COLUMN_NAMES)
+    cluster.load_query("events", f"SELECT {columns} FROM range({ROW_COUNT})", "--create")
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     arguments = ("--workers", 1, "--worker-threads", 1, "--worker-memory", 256 << 20, "--worker-cache-memory", 16 << 20)
     with run_cluster(tmp_path_factory.mktemp("cluster"), *arguments) as running_cluster:
-        columns = ", ".join(f"hash(range, '{name}') AS {name}" for name in COLUMN_NAMES)
-        running_cluster.load_query("events", f"SELECT {columns} FROM range({ROW_COUNT})", "--create")
+        load_events(running_cluster)
         yield running_cluster
 
 
-@pytest.fixture(scope="module")
-def disk_directory(cluster, tmp_path_factory):
+@contextmanager
+def move_worker_to_small_disk(cluster, mount_point):
     """Restarts the worker in a mount namespace with a tmpfs as its data directory."""
-    mount_point = tmp_path_factory.mktemp("disk")
     config = json.loads((cluster.data_directory / "worker-0" / "config.json").read_text())
     config_path = cluster.data_directory / "tmpfs-worker.json"
     config_path.write_text(json.dumps(config | {"data_directory": str(mount_point)}))
@@ -42,6 +46,12 @@ def disk_directory(cluster, tmp_path_factory):
             yield directory
         finally:
             worker.kill()
+
+
+@pytest.fixture(scope="module")
+def disk_directory(cluster, tmp_path_factory):
+    with move_worker_to_small_disk(cluster, tmp_path_factory.mktemp("disk")) as directory:
+        yield directory
 
 
 @pytest.fixture(autouse=True)
@@ -83,3 +93,16 @@ def test_sort_evicts_cached_columns(client, disk_directory):
                                      FROM (SELECT hash(id) AS key, hash(-id) AS value FROM ids))"""
     assert client.execute(sql).fetchall()[0][0] == ROW_COUNT
     wait_for_eviction(disk_directory)
+
+
+def test_view_segment_evicts_cached_columns_without_a_retry(start_cluster, tmp_path):
+    # With this much memory, the write task's input does not spill, so only its segment needs the space.
+    cluster = start_cluster("--workers", 1, "--worker-threads", 1, "--worker-memory", "2GiB")
+    load_events(cluster)
+    with move_worker_to_small_disk(cluster, tmp_path) as directory:
+        cluster.connect_client().execute("SELECT bit_xor(COLUMNS(*)) FROM wh.events").fetchall()
+        assert shutil.disk_usage(directory).free < 2 * RESERVE_BYTES
+        sql = f"SELECT {', '.join(COLUMN_NAMES[:6])} FROM events WHERE value_7 % 3 = 0"  # One segment of 48 MB.
+        cluster.run_command("materialized-view", "create", "sample", "--query", sql)
+    log_lines = (cluster.data_directory / "logs" / "coordinator-0.log").read_text().splitlines()
+    assert not [line for line in log_lines if "query_id=view." in line and "cause=UNAVAILABLE" in line]

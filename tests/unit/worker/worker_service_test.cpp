@@ -337,6 +337,13 @@ TEST_F(WorkerServiceTest, RunsShortTaskBesideEndlessOneAndCancelsIt) {
     producer_.StopServer();
 }
 
+TEST_F(WorkerServiceTest, TruncatesAnErrorThatQuotesALargeValue) {
+    const auto request = MakeRequest(0, "SELECT repeat('é', 1000000 + range)::UBIGINT FROM range(1)");
+    const std::string error = producer_.RunTasks(request).at(0).error();
+    EXPECT_THAT(error, StartsWith("QUERY_FAILED"));
+    EXPECT_EQ(error.size(), 64 << 10);
+}
+
 TEST_F(WorkerServiceTest, EndsAnEndlessTaskAtItsDeadline) {
     TaskCalls calls(SchedulerClock::now() + std::chrono::milliseconds(100));
     calls.StartCall(producer_.client, MakeRequest(0, "SELECT sum(range) FROM range(1000000000000000)"));
