@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import sys
 from functools import partial
 
 import duckdb
@@ -42,6 +43,13 @@ for statement in sys.argv[1:]:
     except duckdb.Error as error:
         print(error)
 """
+
+
+def test_extension_installed_from_a_relative_path_loads_no_library_of_the_current_directory(tmp_path):
+    subprocess.run([REPOSITORY_ROOT / "scripts" / "package.sh", tmp_path], check=True)
+    statement = "INSTALL 'lib/splitplan.duckdb_extension'; LOAD splitplan"
+    output = subprocess.check_output([sys.executable, "-c", LOAD_PROGRAM, statement], cwd=tmp_path, text=True)
+    assert "repeat FORCE INSTALL with its absolute path" in output
 
 
 def test_package_is_relocatable(tmp_path):

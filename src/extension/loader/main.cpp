@@ -22,7 +22,15 @@ std::filesystem::path FindInstallSource(const std::string& extension_path) {
         length += (record.get() - 1) * 128;
     }
     std::string source_path(record ? length : 0, '\0');
-    return record.read(source_path.data(), std::ssize(source_path)) ? source_path : extension_path;
+    if (!record.read(source_path.data(), std::ssize(source_path))) {
+        return extension_path;
+    }
+    // A relative path or a URL would load whichever library the current directory holds.
+    if (!source_path.starts_with('/')) {
+        throw std::runtime_error("the extension was installed from '" + source_path +
+                                 "'; repeat FORCE INSTALL with its absolute path");
+    }
+    return source_path;
 }
 
 void* OpenClientLibrary() {
