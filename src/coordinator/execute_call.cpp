@@ -5,14 +5,18 @@
 #include <spdlog/spdlog.h>
 
 #include "base/digest.hpp"
+#include "base/fast_path_metrics.hpp"
 #include "coordinator/query_profiler.hpp"
 #include "coordinator/result_stream.hpp"
 #include "coordinator/running_task_usage.hpp"
 #include "coordinator/snapshot_selection.hpp"
+#include "plan/pass_names.hpp"
+#include "plan/pass_runner.hpp"
 #include "query/key_pruning.hpp"
 #include "query/planning_limits.hpp"
 #include "query/run_query.hpp"
 #include "storage/deletion_vector.hpp"
+#include "storage/fault_point.hpp"
 
 namespace splitplan {
 namespace {
@@ -52,6 +56,13 @@ bool CanStreamView(const proto::StagePlan& plan) {
            std::ranges::any_of(plan.stages(), [](const proto::Stage& stage) { return stage.scan().has_view_id(); });
 }
 
+/// Ends a run on a guessed head. It is no Error, so that no handler can restart the query on that head.
+struct RejectedHead : std::exception {
+    explicit RejectedHead(std::exception_ptr error) : read_error(std::move(error)) {}
+
+    std::exception_ptr read_error;  ///< Null if the read returned another head.
+};
+
 class ExecuteCall final : public QuerySink {
 public:
     ExecuteCall(QueryEnvironment& environment, const Principal& principal, grpc::ServerContext& context,
@@ -77,21 +88,36 @@ public:
         profiler_.StartPhase(Phase::kPin);
         registration_.UpdateDescription(
             [](proto::QueryDescription& description) { description.set_state("planning"); });
-        const auto batching_interval =
-            std::min(environment_.registry.GetShortestRunTime() / kRunTimePerPinInterval, kMaxPinInterval);
-        selected_ = SelectSnapshot(environment_.database, start_.snapshot(), start_.session(), principal_.user,
-                                   batching_interval);
-        profiler_.StartPhase(Phase::kPlanning);
-        scans_.emplace(environment_.database, principal_, selected_.snapshot, environment_.limits.scan_batch_segments);
         const absl::Cleanup release_snapshots = [this] {
             scans_.reset();
             selected_ = {};
         };
+        if (!TryGuessHead()) {
+            selected_ = ReadSnapshot();
+        }
+        try {
+            RunOnSnapshot(uploads);
+        } catch (const RejectedHead& rejection) {
+            if (rejection.read_error) {
+                std::rethrow_exception(rejection.read_error);
+            }
+            CountFastPathUse("overlap_head_read_restart");
+            result_.reset();
+            RunOnSnapshot(uploads);
+        }
+    }
+
+    void RunOnSnapshot(const QueryUploads& uploads) {
+        profiler_.StartPhase(Phase::kPlanning);
+        scans_.emplace(environment_.database, principal_, selected_.snapshot, environment_.limits.scan_batch_segments);
         try {
             const QueryPlan plan{.plan_stages = std::bind_front(&ExecuteCall::PlanStages, this, std::cref(uploads)),
                                  .can_restart = std::bind_front(&ExecuteCall::CanRestartAfterError, this)};
             SendSummary(RunQuery(environment_.resources, plan, *this));
         } catch (const Error& error) {
+            if (!registration_.IsCancelled()) {
+                ConfirmHead();  // The error can be that of an older schema.
+            }
             if (has_created_pin_ && registration_.IsCancelled()) {
                 // A client that has stopped reading would go on renewing the pin.
                 environment_.database.ReleaseClientPin(selected_.pin, principal_.user);
@@ -137,7 +163,7 @@ public:
     void RecordTask(const proto::TaskProfile& profile) override { profiler_.RecordTask(profile); }
 
     void OpenResult(const StagedQuery& staged) override {
-        if (!result_) {
+        if (!result_ && !is_head_unconfirmed_) {
             AnnouncePin();
         }
         OpenResultStream(staged);
@@ -145,6 +171,8 @@ public:
         environment_.commit_prefetcher.RecordQuery(staged.query, SchedulerClock::now());
         profiler_.StartExecution(staged.query.plan, CountThreads(*environment_.worker_pool.ListRegisteredWorkers()));
     }
+
+    void ReportStartedTasks() override { ConfirmHead(); }
 
     void CheckResultSize(uint64_t byte_count) override { result_->CheckResultSize(byte_count); }
 
@@ -233,6 +261,10 @@ private:
     }
 
     bool CanRestartAfterError(const Error& error) {
+        if (is_head_unconfirmed_ && registration_.IsCancelled()) {
+            return false;
+        }
+        ConfirmHead();
         if (error.GetCode() == ErrorCode::kDownloadLimitExceeded && is_withholding_view_result_) {
             streams_view_result_ = true;  // The client can stop reading before the limit.
         } else if (!scans_->DisableViewsAfterDamage(error)) {
@@ -254,6 +286,59 @@ private:
             }
         }
         return stage_segments;
+    }
+
+    /// Selects the recent head if the query needs no particular snapshot and has a worker to start on. Until
+    /// ConfirmHead, nothing reaches the client.
+    bool TryGuessHead() {
+        const auto disabled_passes = start_.settings().find(kDisabledPassesSettingName);
+        if (start_.snapshot().has_pin() || start_.snapshot().retain_pin() ||
+            (disabled_passes != start_.settings().end() &&
+             std::ranges::count(SplitPassNames(disabled_passes->second), "overlap_head_read") > 0) ||
+            environment_.worker_pool.ListRegisteredWorkers()->empty()) {
+            return false;
+        }
+        auto head = environment_.recent_head.FindHead(SchedulerClock::now());
+        if (!head || head->GetReference().snapshot_id() < start_.session().highest_snapshot_id()) {
+            return false;
+        }
+        *selected_.pin.mutable_snapshot() = head->GetReference();
+        selected_.snapshot = std::move(head);
+        is_head_unconfirmed_ = true;
+        return true;
+    }
+
+    SelectedSnapshot ReadSnapshot() {
+        const auto batching_interval =
+            std::min(environment_.registry.GetShortestRunTime() / kRunTimePerPinInterval, kMaxPinInterval);
+        SelectedSnapshot selected = SelectSnapshot(environment_.database, start_.snapshot(), start_.session(),
+                                                   principal_.user, batching_interval);
+        if (!start_.snapshot().has_pin()) {
+            environment_.recent_head.RecordHead(selected.snapshot, SchedulerClock::now());
+        }
+        return selected;
+    }
+
+    /// Makes the read that TryGuessHead skipped, so the query has the snapshot that it would have without a guess.
+    /// Throws RejectedHead unless that is the guessed one.
+    void ConfirmHead() {
+        if (!std::exchange(is_head_unconfirmed_, false)) {
+            return;
+        }
+        ReachFaultPoint("query.before_head_confirmation");
+        const std::string guessed_reference = selected_.pin.snapshot().SerializeAsString();
+        try {
+            selected_ = ReadSnapshot();
+        } catch (const Error&) {
+            throw RejectedHead(std::current_exception());
+        }
+        if (selected_.pin.snapshot().SerializeAsString() != guessed_reference) {
+            throw RejectedHead(nullptr);
+        }
+        CountFastPathUse("overlap_head_read");
+        if (result_) {
+            AnnouncePin();
+        }
     }
 
     void AnnouncePin() {
@@ -426,6 +511,7 @@ private:
     QueryRegistry::Registration registration_;
     proto::ExecuteResponse response_;  ///< The fields of the next message.
     std::unique_ptr<ResultStream> result_;
+    bool is_head_unconfirmed_ = false;
     bool has_created_pin_ = false;  ///< In RetainPin.
     bool is_withholding_view_result_ = false;
     bool streams_view_result_ = false;  ///< Set once a withheld result has exceeded the download limit.

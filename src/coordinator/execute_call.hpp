@@ -4,6 +4,7 @@
 #include "base/periodic_task.hpp"
 #include "coordinator/query_planner.hpp"
 #include "coordinator/query_registry.hpp"
+#include "coordinator/recent_head.hpp"
 #include "coordinator/write_timeout.hpp"
 #include "proto/query.grpc.pb.h"
 #include "query/cache/cache_warmer.hpp"
@@ -35,6 +36,7 @@ struct QueryEnvironment {
                                [this] { registry.CancelExpiredQueries(); }};
     QueryHistory history{database, limits.query_history_bytes};
     WriteTimeout write_timeout{limits.unread_result_timeout};
+    RecentHead recent_head;
     QueryPlanner planner{limits.planner_options};
     CacheWarmer cache_warmer{worker_pool};
     CommitPrefetcher commit_prefetcher{worker_pool};

@@ -1,7 +1,6 @@
 #include "plan/pass_runner.hpp"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 #include <duckdb/execution/column_binding_resolver.hpp>
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/main/client_context_state.hpp>
@@ -13,6 +12,7 @@
 #include <chrono>
 
 #include "base/error.hpp"
+#include "plan/pass_names.hpp"
 
 namespace splitplan {
 
@@ -41,6 +41,8 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "view_date_bounds",
     "view_local_periods",
     "view_time_buckets",
+    // coordinator
+    "overlap_head_read",
     // worker: passes
     "add_rank_filters",
     "choose_build_sides",
@@ -66,10 +68,6 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
 });
 
 constexpr const char* kPassTraceKey = "splitplan_pass_trace";
-
-std::vector<std::string> SplitPassNames(std::string_view names) {
-    return absl::StrSplit(names, absl::ByAnyChar(", "), absl::SkipEmpty());
-}
 
 std::string GetSettingText(duckdb::ClientContext& client, const char* name) {
     duckdb::Value value;

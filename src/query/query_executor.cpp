@@ -51,12 +51,15 @@ QueryExecutor::QueryExecutor(const ExecutableQuery& query, WorkerPool& worker_po
           query.task_deadline) {}
 
 proto::QuerySummary QueryExecutor::RunQuery() {
-    while (!scheduler_.IsFinished()) {
+    for (bool has_started = false; !scheduler_.IsFinished();) {
         const auto now = SchedulerClock::now();
         if (now >= scheduler_.GetNextCheckTime()) {
             listener_.ReportProgress(GetProgress());
         }
         scheduler_.Advance(now);
+        if (!std::exchange(has_started, true)) {
+            listener_.ReportStartedTasks();
+        }
         const bool has_result = scheduler_.GetNextResult() != nullptr;
         HandleOutcomes(has_result ? SchedulerDuration() : scheduler_.GetNextCheckTime() - SchedulerClock::now());
         if (const TaskState* task = scheduler_.GetNextResult()) {

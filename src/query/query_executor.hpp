@@ -23,6 +23,8 @@ public:
     virtual void ReportProgress(const QueryProgress& progress) = 0;
     /// Called for each task attempt, before it is sent to its worker.
     virtual void RecordDispatch(uint32_t stage_id, uint32_t attempt_id) {}
+    /// Called once the first tasks have been sent, before any result. They keep running while it blocks.
+    virtual void ReportStartedTasks() {}
     /// Called for each profile in a task result, when it arrives.
     virtual void RecordTask(const proto::TaskProfile& profile) {}
     /// Announces the size of the next AppendResult, before the batches are fetched.

@@ -250,7 +250,7 @@ void TaskRelay::ForwardWarmCache(proto::WarmCacheRequest request) {
     peer->GetClient().WarmCache(request);
 }
 
-void TaskRelay::ForwardProbe(WorkerServer::CallPointer call, const std::string& address) {
+void TaskRelay::ForwardProbe(const WorkerServer::CallPointer& call, const std::string& address) {
     const auto peer = GetPeer(address);
     ProbeWorker(peer);  // Updates this relay's own estimate.
     // The handler owns `call`, which a paused peer must not keep from ending when this worker shuts down.

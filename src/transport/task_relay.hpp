@@ -26,7 +26,7 @@ public:
     /// Sends `request` to its `forward_address`.
     void ForwardWarmCache(proto::WarmCacheRequest request);
     /// Ends `call` with the outcome of a probe of `address`.
-    void ForwardProbe(WorkerServer::CallPointer call, const std::string& address);
+    void ForwardProbe(const WorkerServer::CallPointer& call, const std::string& address);
 
 private:
     class Call;

@@ -10,6 +10,7 @@ QUERY_FAST_PATH_NAMES = [
     "dense_aggregation",
     "dimension_arrays",
     "lookup_joins",
+    "overlap_head_read",
     "row_group_constants",
     "run_kernels",
     "scatter_kernels",
