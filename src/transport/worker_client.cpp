@@ -27,77 +27,105 @@ public:
 
     /// Moves from its arguments, unless it returns false because the stream has ended.
     bool TryAddCall(proto::WorkerCall& call, ReplyHandler& handle_reply) {
-        const MutexLock lock(mutex_);
-        if (has_ended_) {
-            return false;
+        {
+            const MutexLock lock(mutex_);
+            if (has_ended_) {
+                return false;
+            }
+            if (handle_reply) {
+                handlers_[call.call_id()] = std::make_shared<ReplyHandler>(std::move(handle_reply));
+            }
+            const bool is_probe = call.method() == proto::WorkerCall::PROBE;
+            queue_.AddMessage(std::move(call), is_probe);
         }
-        if (handle_reply) {
-            handlers_[call.call_id()] = std::make_shared<ReplyHandler>(std::move(handle_reply));
-        }
-        const bool is_probe = call.method() == proto::WorkerCall::PROBE;
-        queue_.AddMessage(std::move(call), is_probe);
         WriteMessages();
         return true;
     }
 
     void CancelCall(uint64_t call_id) {
-        HandlerMap::node_type handler;  // Can own the last reference to the client, whose destructor takes the lock.
-        const MutexLock lock(mutex_);
-        handler = handlers_.extract(call_id);
-        if (handler) {
+        // The handler can own the last reference to the client, whose destructor takes the lock.
+        if (const auto handler = FindHandler(call_id, /*should_remove=*/true)) {
             proto::WorkerCall cancellation;
             cancellation.set_call_id(call_id);
             cancellation.set_method(proto::WorkerCall::CANCEL);
-            queue_.AddMessage(std::move(cancellation), /*is_urgent=*/false);
-            WriteMessages();
+            ReplyHandler no_handler;
+            TryAddCall(cancellation, no_handler);
         }
     }
 
     void CloseWhenIdle() {
-        const MutexLock lock(mutex_);
-        should_close_ = true;
+        {
+            const MutexLock lock(mutex_);
+            should_close_ = true;
+        }
         WriteMessages();
     }
 
 private:
     using HandlerMap = absl::flat_hash_map<uint64_t, std::shared_ptr<ReplyHandler>>;
 
-    void WriteMessages() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-        if (!is_writable_) {
-            return;
+    /// StartWrite makes a system call, so it runs without the lock, while other threads fill the next batch.
+    void WriteMessages() {
+        const proto::WorkerCallBatch* batch = nullptr;
+        {
+            const MutexLock lock(mutex_);
+            if (!is_writable_) {
+                return;
+            }
+            batch = queue_.TryStartWrite();
+            if (should_close_ && queue_.IsIdle() && handlers_.empty()) {
+                is_writable_ = false;
+                StartWritesDone();
+            }
         }
-        if (const proto::WorkerCallBatch* batch = queue_.TryStartWrite()) {
+        if (batch != nullptr) {
             StartWrite(batch);
-        } else if (should_close_ && queue_.IsIdle() && handlers_.empty()) {
-            is_writable_ = false;
-            StartWritesDone();
         }
     }
 
     void OnWriteDone(bool is_ok) override {
-        const MutexLock lock(mutex_);
-        queue_.FinishWrite();
-        is_writable_ = is_writable_ && is_ok;
-        WriteMessages();
+        bool has_ended = false;
+        {
+            const MutexLock lock(mutex_);
+            queue_.FinishWrite();
+            is_writable_ = is_writable_ && is_ok;
+            has_ended = has_ended_;
+        }
+        if (has_ended) {
+            RemoveHold();
+        } else {
+            WriteMessages();
+        }
+    }
+
+    /// The hold ends here, or after the write that is running.
+    void EndStream() {
+        bool is_writing = false;
+        {
+            const MutexLock lock(mutex_);
+            has_ended_ = true;
+            is_writable_ = false;
+            queue_.DiscardMessages();
+            is_writing = !queue_.IsIdle();
+        }
+        if (!is_writing) {
+            RemoveHold();
+        }
     }
 
     void OnReadDone(bool is_ok) override {
         if (!is_ok) {
-            {
-                const MutexLock lock(mutex_);
-                has_ended_ = true;
-                is_writable_ = false;
-            }
-            RemoveHold();
+            EndStream();
             return;
         }
         for (proto::WorkerReply& reply : *replies_.mutable_messages()) {
-            if (const auto handle_reply = FindHandler(reply)) {
+            if (const auto handle_reply = FindHandler(reply.call_id(), reply.is_last())) {
                 (*handle_reply)(std::move(reply));
             }
         }
         replies_ = proto::WorkerReplyBatch();
         StartRead(&replies_);
+        WriteMessages();  // The last reply can let the stream close.
     }
 
     void OnDone(const grpc::Status& status) override {
@@ -106,7 +134,6 @@ private:
         {
             const MutexLock lock(mutex_);
             handlers.swap(handlers_);
-            queue_.DiscardMessages();
         }
         proto::WorkerReply reply;
         reply.set_is_last(true);
@@ -119,17 +146,16 @@ private:
         }
     }
 
-    /// Returns nullptr for a cancelled call. A last reply removes the handler.
-    std::shared_ptr<ReplyHandler> FindHandler(const proto::WorkerReply& reply) {
+    /// Returns nullptr for a call that has ended.
+    std::shared_ptr<ReplyHandler> FindHandler(uint64_t call_id, bool should_remove) {
         const MutexLock lock(mutex_);
-        const auto entry = handlers_.find(reply.call_id());
+        const auto entry = handlers_.find(call_id);
         if (entry == handlers_.end()) {
             return nullptr;
         }
         auto handler = entry->second;
-        if (reply.is_last()) {
+        if (should_remove) {
             handlers_.erase(entry);
-            WriteMessages();
         }
         return handler;
     }
@@ -167,21 +193,25 @@ uint64_t WorkerClient::StartCall(proto::WorkerCall::Method method, const google:
         const auto timeout = std::max(deadline - SchedulerClock::now(), SchedulerDuration());
         call.set_timeout_milliseconds(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
     }
+    const uint64_t call_id = ++last_call_id_;
+    call.set_call_id(call_id);
+    if (const auto stream = GetStream(); stream && stream->TryAddCall(call, handle_reply)) {
+        return call_id;
+    }
     const MutexLock lock(mutex_);
-    call.set_call_id(++last_call_id_);
     if (!stream_ || !stream_->TryAddCall(call, handle_reply)) {
         stream_ = Stream::OpenStream(channel_, call, handle_reply);
     }
-    return last_call_id_;
+    return call_id;
 }
 
 void WorkerClient::CancelCall(uint64_t call_id) {
-    std::shared_ptr<Stream> stream;
-    {
-        const MutexLock lock(mutex_);
-        stream = stream_;  // The calls of any earlier stream have ended.
-    }
-    stream->CancelCall(call_id);
+    GetStream()->CancelCall(call_id);  // The calls of any earlier stream have ended.
+}
+
+std::shared_ptr<WorkerClient::Stream> WorkerClient::GetStream() {
+    const MutexLock lock(mutex_);
+    return stream_;
 }
 
 void WorkerClient::ReleaseQueries(const proto::ReleaseQueriesRequest& request) {

@@ -38,10 +38,12 @@ public:
 private:
     class Stream;
 
+    std::shared_ptr<Stream> GetStream();
+
     std::shared_ptr<grpc::Channel> channel_;
     Mutex mutex_;
     std::shared_ptr<Stream> stream_ ABSL_GUARDED_BY(mutex_);
-    uint64_t last_call_id_ ABSL_GUARDED_BY(mutex_) = 0;
+    std::atomic<uint64_t> last_call_id_ = 0;
 };
 
 /// Returns OK unless `reply` is the last of a failed call.
