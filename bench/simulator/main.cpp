@@ -19,6 +19,9 @@ int main(int argc, char** argv) try {
     app.add_option("--concurrency", options.concurrency);
     app.add_option("--window-seconds", options.window_seconds)->check(CLI::PositiveNumber);
     app.add_option("--windows", options.window_count);
+    app.add_option("--cost-deviation", options.cost_deviation)->check(CLI::NonNegativeNumber);
+    app.add_option("--cost-history", options.uses_cost_history);
+    app.add_flag_callback("--dense", [&] { options.query_types = splitplan::ListDenseQueryTypes(); });
     app.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
     app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
     app.add_option("--max-started-tasks", options.max_started_task_count)->check(CLI::PositiveNumber);
@@ -51,12 +54,13 @@ int main(int argc, char** argv) try {
     if (options.fault != SimulatedFault::kNone && options.faulty_worker_count >= options.worker_count) {
         throw std::invalid_argument("--faulty-workers must be less than --workers");
     }
-    std::cout << "queries/s short_p50_ms short_p99_ms long_p99_ms busy_% retries cache_misses errors\n";
+    std::cout << "queries/s short_p50_ms short_p99_ms long_p99_ms busy_% evicted_% retries cache_misses errors\n";
     for (const splitplan::SimulationWindow& window : RunSimulation(options)) {
-        std::cout << std::format(
-            "{:9.1f} {:12.0f} {:12.0f} {:11.0f} {:6.0f} {:7} {:12} {:6}\n", window.queries_per_second,
-            1000 * window.short_p50_seconds, 1000 * window.short_p99_seconds, 1000 * window.long_p99_seconds,
-            100 * window.busy_share, window.retry_count, window.cache_miss_count, window.error_count);
+        std::cout << std::format("{:9.1f} {:12.0f} {:12.0f} {:11.0f} {:6.0f} {:9.1f} {:7} {:12} {:6}\n",
+                                 window.queries_per_second, 1000 * window.short_p50_seconds,
+                                 1000 * window.short_p99_seconds, 1000 * window.long_p99_seconds,
+                                 100 * window.busy_share, 100 * window.evicted_share, window.retry_count,
+                                 window.cache_miss_count, window.error_count);
     }
 } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';

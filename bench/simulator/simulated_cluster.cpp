@@ -63,6 +63,14 @@ SimulatedCluster::SimulatedCluster(const SimulationOptions& options, EventQueue&
     }
 }
 
+double SimulatedCluster::SumEvictedSeconds() const {
+    double seconds = 0;
+    for (const SimulatedHost& host : hosts_) {
+        seconds += host.worker.GetEvictedSeconds();
+    }
+    return seconds;
+}
+
 double SimulatedCluster::SumBusySeconds() const {
     return std::transform_reduce(hosts_.begin(), hosts_.end(), 0.0, std::plus(),
                                  [](const SimulatedHost& host) { return host.worker.GetBusySeconds(); });

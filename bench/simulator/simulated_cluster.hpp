@@ -7,6 +7,7 @@
 
 #include "query/cache/cache_warmer.hpp"
 #include "scheduler/admission_controller.hpp"
+#include "scheduler/cost_history.hpp"
 #include "simulator/simulated_worker.hpp"
 #include "simulator/simulation.hpp"
 
@@ -26,6 +27,7 @@ struct SimulatedCoordinator {
     std::string address;
     WorkerPool pool;
     AdmissionController admission{{}};
+    CostHistory cost_history;
     CacheWarmer warmer{pool};
     SchedulerTime idle_time;
 };
@@ -40,6 +42,7 @@ public:
     /// The newest is first.
     [[nodiscard]] const std::vector<proto::Segment>& GetSegments() const { return segments_; }
     [[nodiscard]] double SumBusySeconds() const;
+    [[nodiscard]] double SumEvictedSeconds() const;
 
     /// Runs `function` once the coordinator has done its earlier work and handled one more message.
     void HandleMessage(SimulatedCoordinator& coordinator, std::function<void()> function);

@@ -1,5 +1,6 @@
 #include "simulator/simulated_query.hpp"
 
+#include <cmath>
 #include <ranges>
 
 #include "base/error.hpp"
@@ -30,6 +31,12 @@ SimulatedQuery::SimulatedQuery(SimulationContext& context, const SimulatedQueryT
     gather.set_parallelism(proto::Stage::SINGLE);
     gather.add_inputs()->set_producer_stage_id(0);
     query_.stage_segments.resize(2);
+    if (context.options.uses_cost_history) {
+        query_.plan.set_shape_hash(&type - context.options.query_types.data());
+    }
+    if (const double deviation = context.options.cost_deviation; deviation > 0) {
+        row_group_seconds_ *= std::lognormal_distribution(-deviation * deviation / 2, deviation)(context.random);
+    }
 
     const auto& segments = context.cluster.GetSegments();
     const double share = type.table_share + std::uniform_real_distribution(0.0, kMaxExtraTableShare)(context.random);
@@ -55,6 +62,7 @@ void SimulatedQuery::RequestAdmission() {
 void SimulatedQuery::StartQuery() {
     if (on_end_) {
         start_time_ = GetTime();
+        query_.expected_service = coordinator_.cost_history.EstimateService(query_);
         context_.cluster.WarmCaches(coordinator_, query_);
         scheduler_.emplace(query_, coordinator_.pool, coordinator_.pool.ListCompatibleWorkers(), *this, start_time_);
         CheckParts();
@@ -68,6 +76,7 @@ void SimulatedQuery::EndQuery(bool is_ok) {
     if (ticket_) {
         coordinator_.admission.RemoveQuery(*std::exchange(ticket_, std::nullopt), GetTime());
     }
+    coordinator_.cost_history.RecordQuery(query_, statistics_, is_ok);
     std::exchange(on_end_, nullptr)(is_ok);
 }
 
@@ -160,7 +169,7 @@ void SimulatedQuery::CreatePart(const StageState& stage, const TaskAssignment& a
         running.row_count = scheduler_->GetGraph().GetStages().front().committed_row_count;
     }
     context_.window.cache_miss_count += has_cache_miss ? 1 : 0;
-    const double cpu_seconds = options.task_seconds + (type_.row_group_seconds * assignment.row_groups.size());
+    const double cpu_seconds = options.task_seconds + (row_group_seconds_ * assignment.row_groups.size());
     const auto get_storage_seconds = [&](const SimulatedHost& reader, double seconds) {
         const bool is_stuck = reader.fault == SimulatedFault::kSlowStorage && !assignment.row_groups.empty();
         return is_stuck ? options.window_seconds : seconds;
@@ -199,9 +208,10 @@ void SimulatedQuery::AddCopy(RunningPart& part, SimulatedHost& host, double cpu_
 
 void SimulatedQuery::SubmitCopies(const RunningPart& part) {
     using std::chrono::microseconds;
-    const double service_seconds = cpu_seconds_ / (context_.options.worker_count * context_.options.thread_count);
-    const QueryProfile profile{.age = duration_cast<microseconds>(GetTime() - start_time_),
-                               .attained_service = duration_cast<microseconds>(ConvertSeconds(service_seconds))};
+    const uint32_t thread_count = context_.options.worker_count * context_.options.thread_count;
+    const QueryProfile profile{.start_time = duration_cast<microseconds>(start_time_.time_since_epoch()),
+                               .expected_service = query_.expected_service / thread_count,
+                               .attained_service = microseconds(statistics_.cpu_microseconds() / thread_count)};
     SimulatedCluster& cluster = context_.cluster;
     const bool is_relayed = part.part.relay != part.part.worker;
     double delay_seconds = 0;
@@ -257,7 +267,7 @@ void SimulatedQuery::ReturnResult(uint32_t attempt_id, uint32_t backlog, double 
         outcome.callee->RecordResponse(GetTime() - part.mapped().start_time, GetTime());
         outcome.result.set_backlog(backlog);
         outcome.result.add_units()->set_row_count(part.mapped().row_count);
-        cpu_seconds_ += cpu_seconds;
+        statistics_.set_cpu_microseconds(statistics_.cpu_microseconds() + std::llround(1e6 * cpu_seconds));
         AdvanceScheduler(std::move(outcome));
     };
     const AttemptPart& part = position->second.part;

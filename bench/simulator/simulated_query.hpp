@@ -59,7 +59,8 @@ private:
     std::optional<AdmissionController::Ticket> ticket_;
     std::optional<QueryScheduler> scheduler_;
     SchedulerTime start_time_;
-    double cpu_seconds_ = 0;
+    double row_group_seconds_ = type_.row_group_seconds;
+    proto::ExecutionStatistics statistics_;
     std::map<uint32_t, RunningPart> parts_;  ///< By attempt_id.
 };
 

@@ -52,6 +52,7 @@ void SimulatedWorker::CancelTask(SimulatedTask& task) {
 
 void SimulatedWorker::DispatchTasks() {
     while (free_slot_count_ > 0) {
+        EvictTask();
         auto* task = static_cast<SimulatedTask*>(run_queue_.PopTask(events_.GetTime()));
         if (task == nullptr) {
             return;
@@ -61,6 +62,7 @@ void SimulatedWorker::DispatchTasks() {
             task->on_start();
         }
         if (const double seconds = std::exchange(task->blocked_seconds, 0); seconds > 0) {
+            run_queue_.ChargeBlockedTime(*task->group, ConvertSeconds(seconds));
             events_.ScheduleEventAfter(seconds, [=, this] { RunWhenResumed([=, this] { ContinueTask(*task); }); });
         } else {
             RunSlice(*task);
@@ -68,10 +70,34 @@ void SimulatedWorker::DispatchTasks() {
     }
 }
 
+void SimulatedWorker::EvictTask() {
+    const auto min_class = run_queue_.FindMinClassToEvict();
+    if (!min_class) {
+        return;
+    }
+    SimulatedTask* victim = nullptr;
+    run_queue_.RemoveTasksIf([&](ScheduledTask* waiting_task) {
+        auto* task = static_cast<SimulatedTask*>(waiting_task);
+        if (task->has_started && task->group->size_class >= *min_class &&
+            (victim == nullptr || task->used_seconds < victim->used_seconds)) {
+            victim = task;
+        }
+        return false;
+    });
+    if (victim != nullptr) {
+        run_queue_.RemoveTasksIf([&](const ScheduledTask* task) { return task == victim; });
+        evicted_seconds_ += victim->used_seconds;
+        victim->cpu_seconds += std::exchange(victim->used_seconds, 0);
+        victim->has_started = false;
+        run_queue_.RestartTask(*victim->group, *victim);
+    }
+}
+
 void SimulatedWorker::RunSlice(SimulatedTask& task) {
     const double cpu_seconds = std::min(task.cpu_seconds, std::chrono::duration<double>(options_.time_slice).count());
     const double seconds = (cpu_seconds * get_slowdown_()) + std::exchange(preempted_seconds_, 0);
     task.cpu_seconds -= cpu_seconds;
+    task.used_seconds += cpu_seconds;
     busy_seconds_ += seconds;
     --free_slot_count_;
     run_queue_.ChargeService(*task.group, ConvertSeconds(cpu_seconds));

@@ -17,9 +17,10 @@ struct SimulatedTask : ScheduledTask {
 
     RunQueue::Group* group = nullptr;
     bool has_started = false;
+    double used_seconds = 0;  ///< The CPU time since it started.
 };
 
-/// It never evicts a task. Not thread-safe.
+/// Not thread-safe.
 class SimulatedWorker {
 public:
     /// `get_slowdown` returns the elapsed time per CPU time.
@@ -37,9 +38,12 @@ public:
     /// Returns the number of queries with unfinished tasks.
     [[nodiscard]] uint32_t CountQueries() const { return task_counts_.size(); }
     [[nodiscard]] double GetBusySeconds() const { return busy_seconds_; }
+    [[nodiscard]] double GetEvictedSeconds() const { return evicted_seconds_; }
 
 private:
     void DispatchTasks();
+    /// Like CpuScheduler::EvictTask, but only for a preempted task, which exits at once.
+    void EvictTask();
     void RunSlice(SimulatedTask& task);
     void ContinueTask(SimulatedTask& task);
     void RemoveTask(SimulatedTask& task);
@@ -53,6 +57,7 @@ private:
     std::map<const SimulatedTask*, std::shared_ptr<SimulatedTask>> tasks_;
     std::map<std::string, uint32_t> task_counts_;  ///< By query_id.
     double busy_seconds_ = 0;
+    double evicted_seconds_ = 0;
     double preempted_seconds_ = 0;
 };
 

@@ -37,6 +37,9 @@ public:
         const double previous_busy_seconds = std::exchange(busy_seconds_, context_.cluster.SumBusySeconds());
         window.busy_share = (busy_seconds_ - previous_busy_seconds) /
                             (options.window_seconds * options.worker_count * options.thread_count);
+        const double previous_evicted_seconds = std::exchange(evicted_seconds_, context_.cluster.SumEvictedSeconds());
+        window.evicted_share = (evicted_seconds_ - previous_evicted_seconds) /
+                               (options.window_seconds * options.worker_count * options.thread_count);
         short_latencies_.clear();
         long_latencies_.clear();
         return window;
@@ -62,6 +65,7 @@ private:
     std::vector<double> short_latencies_;
     std::vector<double> long_latencies_;
     double busy_seconds_ = 0;
+    double evicted_seconds_ = 0;
 };
 
 }  // namespace
@@ -70,6 +74,11 @@ std::vector<SimulatedQueryType> ListFreightQueryTypes() {
     return {{30, 0.126, 0.001},     {20, 0.252, 0.0018},  {15, 0.042, 0.0015},   {10, 0.126, 0.0008},
             {8, 0.01, 0.0018},      {7, 0.042, 0.0045},   {5, 1, 0.0008, false}, {3, 0.126, 0.012, false},
             {1, 0.5, 0.003, false}, {1, 1, 0.0075, false}};
+}
+
+std::vector<SimulatedQueryType> ListDenseQueryTypes() {
+    return {{30, 1, 0.0031}, {20, 1, 0.0115},      {15, 1, 0.0019},       {10, 1, 0.0175},      {8, 1, 0.00075},
+            {7, 1, 0.023},   {5, 1, 0.007, false}, {3, 1, 0.0445, false}, {1, 1, 0.525, false}, {1, 1, 0.23, false}};
 }
 
 std::vector<SimulationWindow> RunSimulation(const SimulationOptions& options) {

@@ -19,6 +19,9 @@ struct SimulatedQueryType {
 /// Returns a model of the freight traffic.
 std::vector<SimulatedQueryType> ListFreightQueryTypes();
 
+/// Has the measured costs of the dense freight slice, per worker thread. A mean query needs 80 ms.
+std::vector<SimulatedQueryType> ListDenseQueryTypes();
+
 /// A pause stops a whole worker. After a kill, its calls fail, and it leaves the membership some seconds later. With
 /// slow storage, it answers probes but each of its tasks waits until the fault ends. A starved worker is ten times
 /// slower.
@@ -30,6 +33,8 @@ struct SimulationOptions {
     uint32_t concurrency = 150;  ///< Queries in flight, in a closed loop.
     double window_seconds = 20;
     uint32_t window_count = 3;
+    double cost_deviation = 0;      ///< Of the logarithm of a factor on each query's `row_group_seconds`.
+    bool uses_cost_history = true;  ///< Without it, workers order queries by their attained service.
 
     uint32_t worker_count = 40;
     uint32_t thread_count = 1;
@@ -62,7 +67,8 @@ struct SimulationWindow {
     double short_p50_seconds = 0;
     double short_p99_seconds = 0;
     double long_p99_seconds = 0;
-    double busy_share = 0;  ///< Of the workers' threads.
+    double busy_share = 0;     ///< Of the workers' threads.
+    double evicted_share = 0;  ///< The part of `busy_share` that evictions discarded.
     uint64_t retry_count = 0;
     uint64_t cache_miss_count = 0;
     uint64_t error_count = 0;

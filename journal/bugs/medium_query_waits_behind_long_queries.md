@@ -8,6 +8,6 @@ One of 28 ms takes about 1 s. They also timed out before the exemption of that f
 **Cause.** Read, not logged. The threshold is 16 ms. From 2 thresholds on, a query has the delay factor of the long ones, and neither their age nor an exemption from their quota.
 So it runs after them, until each has become a background query at 32 thresholds. That takes 80 times 0.5 s.
 
-**Fix.** None was tried. Arrival order among large queries is deliberate, because it minimizes their p99.
+**Fix.** [Size classes](../shortest-expected-service.md). The query still waits until the 80 queries of an unknown shape have left its class, which took 4 to 6 s in two runs.
 
-**Test.** `test_medium_query_after_long_queries` in `tests/scheduling/test_long_queries_keep_threshold.py`. Its outcome depends on the speed of the machine, so it is not strict.
+**Test.** `test_medium_query_after_long_queries` in `tests/scheduling/test_long_queries_keep_threshold.py`.

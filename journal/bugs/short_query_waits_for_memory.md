@@ -13,4 +13,6 @@ and ran at a quarter of a core.
 **Fix.** None for the second cause, and no code was tried. Waiting tasks could lend their priority to the holder, but all tasks would
 still pass through one grant. The pool needs an admission rule that keeps it from filling with paused tasks.
 
+With [size classes](../shortest-expected-service.md), fewer queries run at a time. The test then passed in one of two runs on a busy machine, so the bug remains open.
+
 **Test.** `tests/scheduling/test_short_query_gets_memory.py`

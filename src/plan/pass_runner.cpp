@@ -32,6 +32,7 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     // staging
     "answer_from_metadata",
     "decorrelate_exists",
+    "hash_plan_shape",
     "join_distinct_keys",
     "restrict_top_n_scans",
     // views

@@ -10,6 +10,7 @@
 #include "query/scheduler_events.hpp"
 #include "query/task_requests.hpp"
 #include "scheduler/merge_stages.hpp"
+#include "scheduler/query_cost.hpp"
 
 namespace splitplan {
 namespace {
@@ -102,9 +103,8 @@ void QueryExecutor::StartTasks(const StageState& stage, std::vector<TaskAssignme
              .is_mergeable = !assignment.is_retry && part.worker == assignment.task->preferred_worker});
     }
     proto::RunTasksRequest request = BuildStageRequest(query_, graph, stage);
-    request.set_query_age_milliseconds((SchedulerClock::now() - start_time_) / std::chrono::milliseconds(1));
-    request.set_query_service_microseconds(summary_.statistics().cpu_microseconds() /
-                                           CountThreads(scheduler_.GetWorkers()));
+    *request.mutable_priority() =
+        BuildQueryPriority(query_, summary_.statistics(), CountThreads(scheduler_.GetWorkers()), SchedulerClock::now());
     dispatcher_.StartTasks(std::move(request), FindRelayMergeStage(query_.plan, *stage.stage), std::move(dispatches));
 }
 

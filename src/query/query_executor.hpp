@@ -47,6 +47,8 @@ public:
 
     /// Returns once the whole result has been delivered to the listener.
     proto::QuerySummary RunQuery();
+    /// Sums the finished tasks, also after RunQuery has thrown.
+    [[nodiscard]] const proto::ExecutionStatistics& GetStatistics() const { return summary_.statistics(); }
 
 private:
     void StartTasks(const StageState& stage, std::vector<TaskAssignment> assignments) override;
@@ -71,7 +73,6 @@ private:
     QueryListener& listener_;
     RowCountObserver observe_row_count_;
     proto::QuerySummary summary_;
-    SchedulerTime start_time_ = SchedulerClock::now();
     CachedStages cached_stages_{query_, *summary_.mutable_statistics()};
     QueryScheduler scheduler_;
     TaskDispatcher dispatcher_;

@@ -1,5 +1,6 @@
 #include "query/run_query.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/digest.hpp"
@@ -42,7 +43,12 @@ private:
         sink_.OpenResult(running_);
         QueryExecutor executor(running_.query, resources_.worker_pool, resources_.channels, resources_.result_storage,
                                sink_, std::bind_front(&QueryRunner::RevisePlan, this));
+        bool has_finished = false;
+        const absl::Cleanup record_cost = [&] {
+            resources_.cost_history->RecordQuery(running_.query, executor.GetStatistics(), has_finished);
+        };
         proto::QuerySummary summary = executor.RunQuery();
+        has_finished = true;
         return summary;
     }
 
@@ -50,6 +56,8 @@ private:
         query.row_cost_factor = resources_.limits.row_cost_factor;
         query.max_task_milliseconds = resources_.limits.max_task_milliseconds;
         query.batch_segment_count = resources_.limits.scan_batch_segments;
+        query.start_time = start_time_;
+        query.expected_service = resources_.cost_history->EstimateService(query);
         // The suffix separates the units of this run from those of any other with the same query_id.
         query.request_prototype.mutable_query_id()->append("." + GenerateRandomId(8));
         query.request_prototype.set_exchange_version(kExchangeVersion);
@@ -75,6 +83,7 @@ private:
     StagedQuery staged_;  ///< For the next call of RunStages.
     StagedQuery running_;
     ObservedRowCounts observed_row_counts_;
+    std::chrono::system_clock::time_point start_time_ = std::chrono::system_clock::now();
     int revision_count_ = 0;
 };
 

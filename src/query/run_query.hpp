@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "query/query_executor.hpp"
 #include "query/query_limits.hpp"
+#include "scheduler/cost_history.hpp"
 
 namespace splitplan {
 
@@ -15,6 +16,7 @@ struct QueryResources {
     WorkerPool& worker_pool;
     ChannelPool& channels;
     BatchStorage& result_storage;
+    std::shared_ptr<CostHistory> cost_history = std::make_shared<CostHistory>();
 };
 
 struct StagedQuery {

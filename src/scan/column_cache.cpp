@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
 #include <duckdb/common/serializer/binary_serializer.hpp>
 #include <duckdb/common/serializer/memory_stream.hpp>
 #include <duckdb/common/types/type_map.hpp>
@@ -21,7 +23,8 @@ constexpr uint32_t kDiskReadersPerDecoder = 2;
 constexpr uint32_t kDecodersPerIndexBuilder = 8;
 /// Later lookups queue the other builds.
 constexpr size_t kMaxQueuedIndexCount = 4096;
-constexpr double kPrefetchDelayFactor = 100;
+/// Gives index builds a third of a task thread's CPU share, as compaction has.
+constexpr int kIndexBuildNiceValue = 5;
 /// A smaller file is read whole, which costs about as much as reading its head and one range.
 constexpr uint64_t kMinPagedFileBytes = 2 * kMaxHeadSectionBytes;
 /// The share of a column that a request counts as, before RecordUse reports the real one.
@@ -75,6 +78,7 @@ CacheKey ColumnCache::ColumnLoad::GetEntryKey() const { return MakeEntryKey(key,
 
 ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options)
     : object_store_(object_store),
+      wait_for_idle_time_(options.wait_for_idle_time),
       max_buffered_disk_bytes_(kMaxBufferedDiskBytesPerMemoryByte * options.memory_capacity_bytes),
       column_capacity_bytes_(options.memory_capacity_bytes - GetBlockCacheBytes(options) -
                              GetFooterCacheBytes(options)),
@@ -84,9 +88,12 @@ ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& op
       blocks_(GetBlockCacheBytes(options), EvictionOrder::kLeastRecent),
       columns_(column_capacity_bytes_),
       disk_cache_(options.directory, options.disk_capacity_bytes, options.thread_count),
-      store_loads_(std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count)),
-      disk_loads_(std::max(kMinDiskReaderCount, kDiskReadersPerDecoder * options.thread_count)),
-      index_builds_(1 + (options.thread_count / kDecodersPerIndexBuilder)) {}
+      store_loads_({.thread_count = std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count),
+                    .slot_count = options.thread_count,
+                    .unreported_cost = &LoadAccount::unreported_store_microseconds}),
+      disk_loads_({.thread_count = std::max(kMinDiskReaderCount, kDiskReadersPerDecoder * options.thread_count),
+                   .slot_count = options.thread_count}),
+      index_builds_({.thread_count = 1 + (options.thread_count / kDecodersPerIndexBuilder)}) {}
 
 ColumnCache::ColumnFuture ColumnCache::RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id,
                                                      const PrioritySource& get_priority) {
@@ -152,8 +159,7 @@ bool ColumnCache::RecordUse(CacheKey key, const CachedColumn& used_form, double 
 }
 
 void ColumnCache::LoadIntoMemory(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
-    RequestEntry(MakeKey(segment, chunk_id), segment, chunk_id, RequestedForm::kColumn, kRequestWeight,
-                 [] { return LoadPriority{.delay_factor = kPrefetchDelayFactor}; });
+    RequestEntry(MakeKey(segment, chunk_id), segment, chunk_id, RequestedForm::kColumn, kRequestWeight, {});
 }
 
 void ColumnCache::LimitMemory(uint64_t byte_count) {
@@ -173,13 +179,13 @@ std::future<void> ColumnCache::SubmitDiskRead(std::function<void(ReadMode)> read
     const auto task = std::make_shared<std::packaged_task<void(ReadMode)>>(std::move(read));
     auto completion = task->get_future();
     disk_loads_.SubmitLoad({}, get_priority ? get_priority() : LoadPriority(),
-                           [this, task](LoadPriority) { (*task)(ChooseReadMode()); });
+                           [this, task](const LoadPriority&) { (*task)(ChooseReadMode()); });
     return completion;
 }
 
 void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
     const CacheKey key = MakeKey(segment, chunk_id);
-    if (!disk_cache_.ShouldPrefetchImage(key)) {
+    if (!disk_cache_.ShouldPrefetchImage(key) || !wait_for_idle_time_()) {
         return;
     }
     const auto prefetch = std::make_shared<std::packaged_task<void()>>([&] {
@@ -188,7 +194,7 @@ void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChun
         }
     });
     auto completion = prefetch->get_future();
-    store_loads_.SubmitLoad({}, {.delay_factor = kPrefetchDelayFactor}, [prefetch](LoadPriority) { (*prefetch)(); });
+    store_loads_.SubmitLoad({}, {}, [prefetch](const LoadPriority&) { (*prefetch)(); });
     completion.get();
 }
 
@@ -199,7 +205,8 @@ bool ColumnCache::PrepareSecondaryIndex(const proto::Segment& segment, const Col
     }
     if (index_builds_.GetQueuedCount() < kMaxQueuedIndexCount) {
         const ColumnLoad load{.key = key, .segment = segment, .chunk_id = index_id};
-        index_builds_.SubmitLoad({}, {}, [this, load](LoadPriority) {
+        index_builds_.SubmitLoad({}, {}, [this, load](const LoadPriority&) {
+            setpriority(PRIO_PROCESS, gettid(), kIndexBuildNiceValue);
             try {
                 if (disk_cache_.ShouldPrefetchImage(load.key)) {
                     TranscodeColumn(load);
@@ -213,8 +220,8 @@ bool ColumnCache::PrepareSecondaryIndex(const proto::Segment& segment, const Col
     return false;
 }
 
-void ColumnCache::SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority) {
-    disk_loads_.SubmitLoad(load.GetEntryKey(), priority, [this, load](LoadPriority final_priority) {
+void ColumnCache::SubmitDiskLoad(const ColumnLoad& load, const LoadPriority& priority) {
+    disk_loads_.SubmitLoad(load.GetEntryKey(), priority, [this, load](const LoadPriority& final_priority) {
         if (!TryLoadFromDisk(load)) {
             SubmitStoreLoad(load, final_priority);
         }
@@ -250,9 +257,9 @@ bool ColumnCache::TryLoadFromDisk(const ColumnLoad& load) {
     return true;
 }
 
-void ColumnCache::SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority) {
+void ColumnCache::SubmitStoreLoad(const ColumnLoad& load, const LoadPriority& priority) {
     store_loads_.SubmitLoad(load.GetEntryKey(), priority,
-                            [this, load, arrival_time = SharedOutage::Clock::now()](LoadPriority) {
+                            [this, load, arrival_time = SharedOutage::Clock::now()](const LoadPriority&) {
                                 const auto load_column = [&] {
                                     store_outage_.ThrowFailureSince(arrival_time);
                                     std::shared_ptr<const CachedColumn> column;

@@ -18,6 +18,8 @@ struct ColumnCacheOptions {
     uint64_t disk_capacity_bytes = 0;
     uint32_t thread_count = 1;  ///< The number of columns that are decoded at a time.
     DecoderRunner run_decoder;  ///< If set, it runs the steps of a load that can allocate much memory.
+    /// Precedes each download of PrefetchColumn, which is skipped if it returns false.
+    std::function<bool()> wait_for_idle_time = [] { return true; };
 };
 
 /// Holds either `column` or `file`.
@@ -80,7 +82,7 @@ public:
     void LoadIntoMemory(const proto::Segment& segment, const ColumnChunkId& chunk_id);
     /// Queues `read`, which reads pages of files in the given mode. RequestColumn repairs a damaged file.
     std::future<void> SubmitDiskRead(std::function<void(ReadMode)> read, const PrioritySource& get_priority);
-    /// Stores the column in the disk cache, at a low priority, unless that could evict one in use. Waits for it.
+    /// Stores the column in the disk cache, in idle time, unless that could evict one in use. Waits for it.
     void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
     /// Returns true if the disk cache holds the secondary index `index_id`. Otherwise, it can start to build the index.
     bool PrepareSecondaryIndex(const proto::Segment& segment, const ColumnChunkId& index_id);
@@ -113,10 +115,10 @@ private:
     ColumnFuture RequestEntry(CacheKey key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
                               RequestedForm form, double access_weight, const PrioritySource& get_priority);
     [[nodiscard]] ReadMode ChooseReadMode();
-    void SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority);
+    void SubmitDiskLoad(const ColumnLoad& load, const LoadPriority& priority);
     /// Returns false after a miss.
     bool TryLoadFromDisk(const ColumnLoad& load);
-    void SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority);
+    void SubmitStoreLoad(const ColumnLoad& load, const LoadPriority& priority);
     std::shared_ptr<const CachedColumn> LoadFromStore(const ColumnLoad& load);
     std::shared_ptr<const CachedColumn> MakeCompleteColumn(const ColumnChunkId& chunk_id, ColumnImage image) const;
     /// Also stores the image in the disk cache.
@@ -126,6 +128,7 @@ private:
     ColumnImage BuildIndexImage(const proto::Segment& segment, const ColumnChunkId& index_id);
 
     ObjectStore& object_store_;
+    std::function<bool()> wait_for_idle_time_;
     uint64_t max_buffered_disk_bytes_;
     uint64_t column_capacity_bytes_;
     /// Separate, so that a read from disk never waits for the object store.

@@ -1,26 +1,34 @@
 #include "scan/load_queue.hpp"
 
 #include <algorithm>
+
 #include "base/thread.hpp"
 
 namespace splitplan {
+namespace {
 
-LoadQueue::LoadQueue(uint32_t thread_count) {
-    while (threads_.size() < thread_count) {
+uint64_t GetLoadRank(const LoadPriority& priority) {
+    return priority ? priority->rank.load(std::memory_order_relaxed) : UINT64_MAX;
+}
+
+}  // namespace
+
+LoadQueue::LoadQueue(const LoadQueueOptions& options) : options_(options) {
+    while (threads_.size() < options.thread_count) {
         threads_.push_back(StartThread(std::bind_front(&LoadQueue::RunLoads, this)));
     }
 }
 
-void LoadQueue::SubmitLoad(CacheKey key, LoadPriority priority, std::function<void(LoadPriority)> function) {
+void LoadQueue::SubmitLoad(CacheKey key, LoadPriority priority, LoadFunction function) {
     const std::scoped_lock lock(mutex_);
-    loads_.push_back({.key = key, .priority = priority, .function = std::move(function)});
+    loads_.push_back({.key = key, .priority = std::move(priority), .function = std::move(function)});
     load_queued_.notify_one();
 }
 
-void LoadQueue::RaisePriority(CacheKey key, LoadPriority priority) {
+void LoadQueue::RaisePriority(CacheKey key, const LoadPriority& priority) {
     const std::scoped_lock lock(mutex_);
     const auto load = std::ranges::find(loads_, key, &Load::key);
-    if (load != loads_.end() && priority.delay_factor < load->priority.delay_factor) {
+    if (load != loads_.end() && GetLoadRank(priority) < GetLoadRank(load->priority)) {
         load->priority = priority;
     }
 }
@@ -33,15 +41,29 @@ size_t LoadQueue::GetQueuedCount() {
 void LoadQueue::RunLoads(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     while (load_queued_.wait(lock, stop_token, [&] { return !loads_.empty(); }) && !stop_token.stop_requested()) {
-        const auto now = std::chrono::steady_clock::now();
-        const auto position = std::ranges::max_element(loads_, {}, [&](const Load& load) {
-            return (now - load.priority.start_time) / load.priority.delay_factor;
-        });
+        const auto position =
+            ++started_load_count_ % options_.oldest_load_interval == 0
+                ? loads_.begin()
+                : std::ranges::min_element(loads_, {}, [](const Load& load) { return GetLoadRank(load.priority); });
         const Load load = std::move(*position);
         loads_.erase(position);
         lock.unlock();
-        load.function(load.priority);
+        RunLoad(load);
         lock.lock();
+    }
+}
+
+void LoadQueue::RunLoad(const Load& load) const {
+    const auto start_time = std::chrono::steady_clock::now();
+    const auto start_cpu_time = GetThreadCpuTime();
+    load.function(load.priority);
+    if (load.priority) {
+        const auto thread_share =
+            (std::chrono::steady_clock::now() - start_time) * options_.slot_count / options_.thread_count;
+        const uint64_t cost =
+            std::max(GetThreadCpuTime() - start_cpu_time, thread_share) / std::chrono::microseconds(1);
+        load.priority->uncharged_microseconds += cost;
+        (*load.priority).*options_.unreported_cost += cost;
     }
 }
 

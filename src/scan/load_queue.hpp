@@ -9,24 +9,32 @@
 #include <vector>
 
 #include "scan/cache_key.hpp"
+#include "scan/load_account.hpp"
 
 namespace splitplan {
 
-/// The priority of a load is its query's age divided by `delay_factor`.
-struct LoadPriority {
-    std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
-    double delay_factor = 1;
+struct LoadQueueOptions {
+    uint32_t thread_count = 1;
+    /// A load that occupies all threads costs as much as one that occupies this many CPU slots.
+    uint32_t slot_count = 1;
+    std::atomic<uint64_t> LoadAccount::* unreported_cost = &LoadAccount::unreported_disk_microseconds;
+    /// One in this many loads is the oldest, whatever its rank, so that none starves.
+    uint32_t oldest_load_interval = 4;
 };
 
-/// Loads of equal priority start in submission order. Destruction drops those that have not started. Thread-safe.
+/// Starts loads by the current rank of their queries, and those of equal rank in submission order. Charges each to its
+/// query: its CPU time or its share of the queue's threads, whichever is larger. Destruction drops the loads that have
+/// not started. Thread-safe.
 class LoadQueue {
 public:
-    explicit LoadQueue(uint32_t thread_count);
+    using LoadFunction = std::function<void(const LoadPriority& priority)>;
+
+    explicit LoadQueue(const LoadQueueOptions& options);
 
     /// `function` must not throw.
-    void SubmitLoad(CacheKey key, LoadPriority priority, std::function<void(LoadPriority)> function);
-    /// Applies `priority` to the queued load of `key`, if there is one and its delay factor is larger.
-    void RaisePriority(CacheKey key, LoadPriority priority);
+    void SubmitLoad(CacheKey key, LoadPriority priority, LoadFunction function);
+    /// Transfers the queued load of `key` to `priority`, if there is one and that has a lower rank.
+    void RaisePriority(CacheKey key, const LoadPriority& priority);
     /// Returns the number of loads that have not started.
     size_t GetQueuedCount();
 
@@ -34,14 +42,17 @@ private:
     struct Load {
         CacheKey key;
         LoadPriority priority;
-        std::function<void(LoadPriority)> function;
+        LoadFunction function;
     };
 
     void RunLoads(const std::stop_token& stop_token);
+    void RunLoad(const Load& load) const;
 
+    const LoadQueueOptions options_;
     std::mutex mutex_;
     std::condition_variable_any load_queued_;
     std::list<Load> loads_;
+    uint64_t started_load_count_ = 0;
     std::vector<std::jthread> threads_;
 };
 

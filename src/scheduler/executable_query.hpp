@@ -34,6 +34,8 @@ struct ExecutableQuery {
     std::map<uint32_t, proto::Stage> output_mergers;   ///< By stage_id; see StagePlannerOptions.
     /// Workers end the tasks at this time, also if the coordinator is paused or unreachable.
     std::chrono::steady_clock::time_point task_deadline = std::chrono::steady_clock::time_point::max();
+    std::chrono::system_clock::time_point start_time = std::chrono::system_clock::now();
+    std::chrono::microseconds expected_service{0};  ///< Summed over all threads; 0 if it is unknown.
 };
 
 }  // namespace splitplan

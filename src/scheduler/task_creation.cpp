@@ -9,6 +9,10 @@
 namespace splitplan {
 namespace {
 
+/// A query overtakes most of a backlog, so it gets a thread for each such part of its expected service whatever the
+/// backlog. A task's fixed cost is a tenth of it.
+constexpr std::chrono::milliseconds kMinSplitService{10};
+
 /// Excludes the inputs of key filters, whose indexes a worker builds once and shares between its tasks.
 uint64_t CountBroadcastRows(const ExecutableQuery& query, const TaskGraph& graph, const proto::Stage& stage) {
     uint64_t row_count = 0;
@@ -63,8 +67,10 @@ std::vector<TaskState> CreateScanTasks(const ExecutableQuery& query,
                                : PlaceRowGroups(scanned_row_groups, ListNameHashes(workers), shares);
     for (size_t worker_index = 0; worker_index < workers.size(); ++worker_index) {
         const auto& worker = workers[worker_index];
+        const uint32_t thread_count = worker->GetDescription().thread_count;
         const uint32_t parallelism =
-            ChooseParallelism(worker->GetDescription().thread_count, loads[worker_index].backlog);
+            std::clamp<uint64_t>(query.expected_service / kMinSplitService / workers.size(),
+                                 ChooseParallelism(thread_count, loads[worker_index].backlog), thread_count);
         const uint32_t slice_count = ChooseSliceCount(placement[worker_index], parallelism, limits);
         const auto divisions = DivideRowGroups(placement[worker_index], parallelism, limits, slice_count);
         rounds.resize(std::max(rounds.size(), divisions.size() * slice_count));

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "duckdb_compat/sort_keys.hpp"
+#include "plan/plan_shape.hpp"
 #include "pruning/scan_constraints.hpp"
 #include "pruning/scan_ranges.hpp"
 #include "staging/metadata_answers.hpp"
@@ -64,7 +65,14 @@ proto::StagePlan PlanStages(duckdb::ClientContext& context, duckdb::unique_ptr<d
             options.rewrite_scans(builder, plan);
         }
         const auto result_columns = plan->GetColumnBindings();
-        return builder.FinishPlan(staging::DistributeResult(builder, std::move(plan), result_columns));
+        const uint64_t shape_hash = HashPlanShape(*plan);
+        proto::StagePlan stages =
+            builder.FinishPlan(staging::DistributeResult(builder, std::move(plan), result_columns));
+        // Without the hash, the query has no cost history, and workers order it by its attained service alone.
+        if (!PassRunner(context).IsDisabled("hash_plan_shape")) {
+            stages.set_shape_hash(shape_hash);
+        }
+        return stages;
     } catch (const duckdb::Exception& exception) {
         throw Error(ErrorCode::kInvalidPlan, "cannot divide the plan into stages: {}",
                     duckdb::ErrorData(exception).RawMessage());

@@ -161,8 +161,6 @@ private:
         }
         proto::RunTasksRequest request = request_;
         request.set_max_inline_bytes(max_inline_bytes_ * inputs.size());
-        request.set_query_age_milliseconds(request.query_age_milliseconds() +
-                                           ((SchedulerClock::now() - start_time_) / std::chrono::milliseconds(1)));
         proto::Task& task = *request.add_tasks();
         task.set_task_index(first_input.task_index());
         task.set_attempt_id(first_input.attempt_id());

@@ -61,12 +61,6 @@ bool ScheduledTask::YieldCpu() {
     return true;
 }
 
-void ScheduledTask::MarkQueryLarge() {
-    const std::scoped_lock lock(scheduler_->mutex_);
-    scheduler_->run_queue_.MarkGroupLarge(*group_);
-    scheduler_->DispatchTasks();
-}
-
 void ScheduledTask::RunBlocking(const std::function<void()>& operation) {
     if (is_blocked_) {
         operation();
@@ -75,12 +69,15 @@ void ScheduledTask::RunBlocking(const std::function<void()>& operation) {
     {
         const std::scoped_lock lock(scheduler_->mutex_);
         scheduler_->ReleaseSlot(*this);
+        blocked_time_ = steady_clock::now();
         scheduler_->DispatchTasks(thread_);
     }
     is_blocked_ = true;
     const absl::Cleanup reacquire_slot = [this] {
         is_blocked_ = false;
         std::unique_lock lock(scheduler_->mutex_);
+        scheduler_->ChargeBlockedTime(*this);
+        blocked_time_.reset();
         scheduler_->WaitForSlot(*this, lock);
     };
     operation();
@@ -100,9 +97,9 @@ void ScheduledTask::RunUncharged(const std::function<void()>& operation) {
     operation();
 }
 
-LoadPriority ScheduledTask::GetLoadPriority() const {
-    const std::scoped_lock lock(scheduler_->mutex_);
-    return {.start_time = group_->start_time, .delay_factor = scheduler_->run_queue_.ComputeDelayFactor(*group_)};
+void ScheduledTask::ReportLoadCosts(proto::ExecutionStatistics& statistics) const {
+    statistics.set_store_load_microseconds(group_->load_account->unreported_store_microseconds.exchange(0));
+    statistics.set_disk_load_microseconds(group_->load_account->unreported_disk_microseconds.exchange(0));
 }
 
 bool ScheduledTask::TryRestart() {
@@ -154,6 +151,20 @@ void CpuScheduler::SubmitTasks(const std::string& user, const std::string& group
     DispatchTasks();
 }
 
+void CpuScheduler::SubmitTasks(const proto::RunTasksRequest& request, std::vector<TaskFunction> functions,
+                               const std::stop_token& stop_token) {
+    using std::chrono::microseconds;
+    const proto::QueryPriority& priority = request.priority();
+    QueryProfile profile{.start_time = microseconds(priority.start_time_microseconds()),
+                         .expected_service = microseconds(priority.expected_service_microseconds()),
+                         .attained_service = microseconds(priority.attained_service_microseconds()),
+                         .is_background = request.is_background()};
+    if (priority.has_timeout_microseconds()) {
+        profile.timeout = microseconds(priority.timeout_microseconds());
+    }
+    SubmitTasks(request.user(), request.query_id(), std::move(functions), stop_token, profile);
+}
+
 void CpuScheduler::PromoteCancelledTasks() {
     const std::scoped_lock lock(mutex_);
     QueuePromotedTasks();
@@ -164,6 +175,9 @@ void CpuScheduler::ReclaimStalledSlots() {
     const std::scoped_lock lock(mutex_);
     const auto stall_time = steady_clock::now() - options_.stall_timeout;
     for (Thread& thread : threads_) {
+        if (thread.started_task != nullptr) {
+            ChargeBlockedTime(*thread.started_task);
+        }
         if (thread.running_task == nullptr || thread.running_task->slice_start_time_ > stall_time) {
             continue;
         }
@@ -174,6 +188,11 @@ void CpuScheduler::ReclaimStalledSlots() {
         }
     }
     DispatchTasks();
+}
+
+bool CpuScheduler::WaitForIdleSlot(std::chrono::nanoseconds timeout) {
+    std::unique_lock lock(mutex_);
+    return slot_idled_.wait_until(lock, last_idle_time_ + timeout, [this] { return has_idle_slot_; });
 }
 
 void CpuScheduler::RunThread(Thread& thread) {
@@ -198,12 +217,11 @@ void CpuScheduler::RunThread(Thread& thread) {
         ReleaseSlot(task);
         thread.started_task = nullptr;
         task.thread_ = nullptr;
-        evicted_task_count_ -= std::exchange(task.is_evicted_, false) ? 1 : 0;
+        is_evicting_ &= !std::exchange(task.is_evicted_, false);
         if (std::exchange(task.should_restart_, false)) {
             run_queue_.RestartTask(*task.group_, task);
             QueuePromotedTasks();  // The call can have been cancelled since TryRestart.
         } else {
-            task.group_->can_record_completion &= !task.call_stop_token_.stop_requested();
             run_queue_.FinishTask(*task.group_, steady_clock::now());
             tasks_.erase(task.position_);
         }
@@ -218,6 +236,8 @@ void CpuScheduler::DispatchTasks(const Thread* releasing_thread) {
         EvictTask();
         ScheduledTask* task = PopRunnableTask();
         if (task == nullptr) {
+            has_idle_slot_ = true;
+            slot_idled_.notify_all();
             return;
         }
         if (task->thread_ == nullptr) {
@@ -230,6 +250,9 @@ void CpuScheduler::DispatchTasks(const Thread* releasing_thread) {
         task->slice_start_time_ = steady_clock::now();
         task->thread_->running_task = task;
         task->thread_->slot_granted.notify_one();
+    }
+    if (std::exchange(has_idle_slot_, false)) {
+        last_idle_time_ = steady_clock::now();
     }
 }
 
@@ -255,17 +278,17 @@ void CpuScheduler::StartTask(ScheduledTask& task) {
 }
 
 void CpuScheduler::EvictTask() {
-    const auto size_class = run_queue_.FindClassToEvict(evicted_task_count_);
-    if (!size_class) {
+    const auto min_class = is_evicting_ ? std::nullopt : run_queue_.FindMinClassToEvict();
+    if (!min_class) {
         return;
     }
     ScheduledTask* victim = nullptr;
     for (const Thread& thread : threads_) {
         ScheduledTask* task = thread.started_task;
-        if (task == nullptr || (task->group_->has_exempt_task && task->group_->started_task_count == 1)) {
+        if (task == nullptr || thread.running_task != nullptr || task->ShouldExit()) {
             continue;
         }
-        if (thread.running_task == nullptr && !task->ShouldExit() && task->group_->size_class == *size_class &&
+        if (task->group_->size_class >= *min_class && task->group_->size_class != RunQueue::kMaintenanceClass &&
             (victim == nullptr || task->service_ < victim->service_)) {
             victim = task;
         }
@@ -276,7 +299,7 @@ void CpuScheduler::EvictTask() {
     RecordEvictedCpuTime("started_tasks", victim->service_);
     victim->is_evicted_ = true;
     victim->run_stop_source_.request_stop();
-    ++evicted_task_count_;
+    is_evicting_ = true;
     QueuePromotedTasks();
 }
 
@@ -298,6 +321,13 @@ void CpuScheduler::ChargeService(ScheduledTask& task) {
         run_queue_.ChargeShares(*task.group_, service);
     } else {
         run_queue_.ChargeService(*task.group_, service);
+    }
+}
+
+void CpuScheduler::ChargeBlockedTime(ScheduledTask& task) {
+    if (task.blocked_time_) {
+        const auto now = steady_clock::now();
+        run_queue_.ChargeBlockedTime(*task.group_, now - std::exchange(*task.blocked_time_, now));
     }
 }
 

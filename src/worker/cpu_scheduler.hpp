@@ -10,7 +10,7 @@
 #include <optional>
 #include <thread>
 
-#include "scan/load_queue.hpp"
+#include "proto/task.pb.h"
 #include "worker/run_queue.hpp"
 
 namespace splitplan {
@@ -29,8 +29,10 @@ public:
     void RunBlocking(const std::function<void()>& operation);
     /// Runs `operation` in the task's slot, and ends the slice. That slice does not raise the query's service.
     void RunUncharged(const std::function<void()>& operation);
-    /// Returns the priority of the task's query, for the loads that it requests.
-    [[nodiscard]] LoadPriority GetLoadPriority() const;
+    /// Returns the account of the task's query, for the loads that it requests.
+    [[nodiscard]] LoadPriority GetLoadPriority() const { return group_->load_account; }
+    /// Adds the cost of the query's loads that no task has reported yet.
+    void ReportLoadCosts(proto::ExecutionStatistics& statistics) const;
     /// Returns a token that is set when the task must exit, because its call is cancelled or it is evicted.
     [[nodiscard]] std::stop_token GetStopToken() const { return run_stop_source_.get_token(); }
     /// If the task was evicted to make room for a smaller query, returns true, and the task's function is called again
@@ -38,9 +40,6 @@ public:
     bool TryRestart();
     /// Runs the task's next slice before those of other tasks. Any thread can call it while the task is started.
     void PromoteTask();
-    /// For a task that is blocked for long. Its query gains no service, and would otherwise keep the room for started
-    /// tasks that typical queries need.
-    void MarkQueryLarge();
 
 private:
     friend class CpuScheduler;
@@ -71,6 +70,8 @@ private:
     std::list<ScheduledTask>::iterator position_;
     std::chrono::steady_clock::time_point slice_start_time_;
     std::chrono::nanoseconds service_{0};  ///< The work that an eviction would discard.
+    /// While the task is blocked, the time up to which that has been charged.
+    std::optional<std::chrono::steady_clock::time_point> blocked_time_;
     bool is_blocked_ = false;
     bool is_uncharged_ = false;
     bool is_evicted_ = false;
@@ -92,11 +93,16 @@ public:
     /// Queues tasks whose service is charged to `group_id`. Throws OVERLOADED if the queue is full.
     void SubmitTasks(const std::string& user, const std::string& group_id, std::vector<TaskFunction> functions,
                      const std::stop_token& stop_token, const QueryProfile& profile = {});
+    /// Takes the user, the group and its profile from `request`.
+    void SubmitTasks(const proto::RunTasksRequest& request, std::vector<TaskFunction> functions,
+                     const std::stop_token& stop_token);
     /// Gives the highest priority to the waiting tasks whose stop token is set, so that they can exit.
     void PromoteCancelledTasks();
     /// Takes the slot of each task that has not yielded for `stall_timeout`, such as one that sorts a large run. The
-    /// task keeps running until its next yield point.
+    /// task keeps running until its next yield point. Also charges the tasks that are blocked.
     void ReclaimStalledSlots();
+    /// Returns true once a slot is free, or false if none has been for `timeout`, which can have begun before the call.
+    bool WaitForIdleSlot(std::chrono::nanoseconds timeout);
 
 private:
     friend class ScheduledTask;
@@ -109,11 +115,12 @@ private:
     /// Skips the unstarted tasks while no thread is idle and none can be created.
     ScheduledTask* PopRunnableTask();
     void StartTask(ScheduledTask& task);
-    /// If the started tasks are at their limit, stops the one with the least service in a class above its quota.
+    /// Stops the task with the least service in the classes from RunQueue::FindMinClassToEvict, if there are any.
     void EvictTask();
     void QueuePromotedTasks();
     /// Charges the CPU time that the task's thread has used since the last call.
     void ChargeService(ScheduledTask& task);
+    void ChargeBlockedTime(ScheduledTask& task);
     bool EnsureIdleThread();
     void AddIdleThread();
     void ReleaseSlot(ScheduledTask& task);
@@ -122,13 +129,16 @@ private:
     const SchedulerOptions options_;
     std::mutex mutex_;
     std::condition_variable tasks_finished_;
+    std::condition_variable slot_idled_;
     RunQueue run_queue_;
     std::list<ScheduledTask> tasks_;
     std::deque<ScheduledTask*> promoted_tasks_;  ///< They run before those of `run_queue_`.
     uint32_t free_slot_count_;
-    uint32_t evicted_task_count_ = 0;  ///< Those that have not exited yet.
+    bool is_evicting_ = false;  ///< An evicted task has not exited yet.
     bool is_stopping_ = false;
     std::chrono::steady_clock::time_point next_thread_creation_time_;  ///< Delayed after a failure.
+    std::chrono::steady_clock::time_point last_idle_time_;             ///< When a slot last had no task to run.
+    bool has_idle_slot_ = true;
     std::vector<Thread*> idle_threads_;
     std::list<Thread> threads_;
 };

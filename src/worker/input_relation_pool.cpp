@@ -44,8 +44,6 @@ std::vector<bool> InputRelationPool::Holder::WaitForMemory(InputRelationPool& po
             const bool is_lending = wait_time < kMaxLendingTime;
             if (is_lending) {
                 pool.PromoteNextHolder();
-            } else {
-                on_long_wait_();
             }
             const auto start_time = std::chrono::steady_clock::now();
             selection = pool.TryAddUsers(requests, wait_time < kMemoryTimeout,

@@ -47,10 +47,7 @@ public:
     /// A task's use of the pool. It must not outlive `scheduler`.
     class Holder {
     public:
-        /// `on_long_wait` is called if the task stops lending its priority to other holders, and still waits.
-        explicit Holder(
-            const BuildScheduler& scheduler, std::function<void()> on_long_wait = [] {})
-            : scheduler_(scheduler), on_long_wait_(std::move(on_long_wait)) {}
+        explicit Holder(const BuildScheduler& scheduler) : scheduler_(scheduler) {}
         Holder(const Holder&) = delete;
         Holder& operator=(const Holder&) = delete;
         ~Holder();
@@ -65,7 +62,6 @@ public:
         std::vector<bool> WaitForMemory(InputRelationPool& pool, std::span<const Request> requests);
 
         const BuildScheduler& scheduler_;
-        std::function<void()> on_long_wait_;
         InputRelationPool* pool_ = nullptr;  ///< Set while `scheduler_` is in its `large_holders_`.
     };
 

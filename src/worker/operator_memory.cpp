@@ -67,14 +67,11 @@ bool OperatorMemory::Reservation::UpdateUsage(uint64_t required_bytes) {
     return TryAdmit();
 }
 
-void OperatorMemory::Reservation::WaitForMemory(const std::stop_token& stop_token, std::function<void()> on_long_wait) {
+void OperatorMemory::Reservation::WaitForMemory(const std::stop_token& stop_token) {
     std::unique_lock lock(memory_.mutex_);
-    const auto start_time = wait_start_time_.emplace(Clock::now());
+    wait_start_time_ = Clock::now();
     const auto can_continue = [this] { return is_revoked_ || TryAdmit(); };
     while (!can_continue() && !stop_token.stop_requested()) {
-        if (on_long_wait && Clock::now() - start_time >= memory_.quantum_ / 4) {
-            std::exchange(on_long_wait, nullptr)();
-        }
         RevokePoolMemory();
         RevokeGrant(Clock::now());
         if (ShouldConfine()) {
@@ -218,7 +215,7 @@ bool OperatorMemory::Reservation::IsPaused() const {
 }
 
 bool OperatorMemory::Reservation::IsShort() const {
-    return query_ != nullptr && query_->cpu_microseconds < memory_.max_short_cpu_microseconds_;
+    return query_ != nullptr && GetCpuMicroseconds() < memory_.max_short_cpu_microseconds_;
 }
 
 bool OperatorMemory::Reservation::IsFarShorterThan(const Reservation& other) const {
@@ -236,7 +233,7 @@ bool OperatorMemory::Reservation::CanUsePool() const {
 }
 
 uint64_t OperatorMemory::Reservation::GetCpuMicroseconds() const {
-    return query_ == nullptr ? 0 : query_->cpu_microseconds.load();
+    return query_ == nullptr ? 0 : std::max(query_->cpu_microseconds.load(), query_->expected_microseconds.load());
 }
 
 bool OperatorMemory::Reservation::IsNextForGrant() const {

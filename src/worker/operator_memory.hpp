@@ -18,11 +18,11 @@ namespace splitplan {
 /// pool. One that outgrows it pauses until it holds a grant, and spills beyond that. A grant's holder never waits for
 /// memory, so some task always makes progress.
 ///
-/// A query is short until it has used one quantum of CPU time per thread. Its tasks can use the whole pool, and revoke
-/// the pool memory of long queries and of far longer paused ones. One that still cannot continue while long queries
-/// hold the grants is confined: it starts again with a limit that fits in the pool. Any task revokes the grant of a far
-/// longer query after waiting for half a quantum. A revoked task starts again, so a budget bounds the work that short
-/// queries lose in this way. See journal/isolation.md. Thread-safe.
+/// A query is short unless it has used, or is expected to use, one quantum of CPU time per thread. Its tasks can use
+/// the whole pool, and revoke the pool memory of long queries and of far longer paused ones. One that still cannot
+/// continue while long queries hold the grants is confined: it starts again with a limit that fits in the pool. Any
+/// task revokes the grant of a far longer query after waiting for half a quantum. A revoked task starts again, so a
+/// budget bounds the work that short queries lose in this way. See journal/isolation.md. Thread-safe.
 class OperatorMemory {
     using Clock = std::chrono::steady_clock;
 
@@ -48,9 +48,8 @@ public:
         [[nodiscard]] std::chrono::microseconds GetCpuTime() const {
             return std::chrono::microseconds(cpu_microseconds_);
         }
-        /// Returns when the task can continue, the reservation is revoked or `stop_token` is set. Calls
-        /// `on_long_wait`, which must not block, once after a quarter of a quantum.
-        void WaitForMemory(const std::stop_token& stop_token, std::function<void()> on_long_wait = {});
+        /// Returns when the task can continue, the reservation is revoked or `stop_token` is set.
+        void WaitForMemory(const std::stop_token& stop_token);
         /// If true, the task must free its memory, then call ReleaseRevokedMemory and WaitForMemory.
         [[nodiscard]] bool IsRevoked() const { return is_revoked_; }
         void ReleaseRevokedMemory();

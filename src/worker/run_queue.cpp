@@ -1,8 +1,9 @@
 #include "worker/run_queue.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
-#include <numeric>
+#include <numbers>
 #include <ranges>
 #include <utility>
 
@@ -13,126 +14,125 @@ namespace {
 constexpr std::chrono::seconds kIdleGroupTtl{10};
 /// An update visits every group.
 constexpr std::chrono::milliseconds kUpdateInterval{250};
-/// The threshold is a moving average over about this many queries. Over a shorter span it oscillates, because it falls
-/// while large queries wait, which delays them further.
-constexpr double kAveragedQueryCount = 512;
-/// At a few queries per second that average needs minutes to follow a heavier workload, during which ordinary queries
-/// would count as large. A second one, over about this many completed queries, therefore sets a lower bound.
-constexpr double kRecentQueryCount = 32;
-/// Limits the time for which a burst of long queries can stay typical because of that bound.
-constexpr std::chrono::duration<double> kMaxRecentThreshold = std::chrono::milliseconds(250);
-/// The threshold is this multiple of the mean service, in which a query counts at most the threshold. So fewer than one
-/// query in this many exceeds it, and how far they exceed it has no effect.
-constexpr double kThresholdPerMean = 4;
-/// Preempting a query that has less service than this costs more than it saves.
-constexpr std::chrono::duration<double> kMinThreshold = std::chrono::milliseconds(10);
+/// Wide classes let long queries of similar size run in arrival order, which minimizes their p99.
+constexpr uint32_t kDoublingsPerLongClass = 3;
+/// Each class but the first starts at most this fraction of the tasks, and one query half of that.
+constexpr uint32_t kClassQuotaDivisor = 3;
 
-// The delay factor is a function of the attained service, in multiples of the threshold. It is proportional up to
-// kMinTypicalService, then 1, rises geometrically from 1 to 2 thresholds, and is proportional again above
-// kMaxLargeService. Equal factors mean arrival order, which minimizes the p99 within each of the two plateaus.
-constexpr double kMinTypicalService = 0.125;
-constexpr double kMaxLargeService = 8;
-constexpr double kMinBackgroundService = 32;
-/// Up to this service, a large query is barely large: by default its delay factor is below a quarter of the plateau's.
-constexpr double kMaxBarelyLargeService = 1.75;
+/// A short class's weight grows with its queries only up to this many, and falls with its size above a multiple of the
+/// mean. Otherwise the largest class would get so much that the queue of a saturated worker forms in smaller ones.
+constexpr uint32_t kMaxWeightedGroupCount = 16;
+constexpr double kMaxFullWeightSizePerMean = 4;
+constexpr double kAveragedGroupCount = 256;
 
-/// Keeps 4 significant bits.
-double RoundDelayFactor(double delay_factor) {
-    int exponent = 0;
-    const double fraction = std::frexp(delay_factor, &exponent);
-    return std::ldexp(std::round(16 * fraction) / 16, exponent);
-}
+/// Expectations are low and costs vary, and a query that moves to a larger class waits there with its started tasks.
+constexpr int kToleratedServicePerExpectation = 3;
 
-RunQueue::SizeClass ClassifyService(double relative_service) {
-    using enum RunQueue::SizeClass;
-    if (relative_service >= kMinBackgroundService) {
-        return kBackground;
-    }
-    return relative_service > 1 ? kLarge : kTypical;
+/// A query beyond the tolerated service is taken to be halfway through its excess. Progress does not lower the size:
+/// the oldest query of a class runs first anyway, and if it left, the class's share would start the next one beside it.
+std::chrono::nanoseconds EstimateGroupSize(const RunQueue::Group& group) {
+    const std::chrono::nanoseconds expected_service = group.profile.expected_service;
+    return std::max(expected_service,
+                    2 * (group.attained_service - (kToleratedServicePerExpectation * expected_service)));
 }
 
 }  // namespace
 
-RunQueue::RunQueue(const SchedulerOptions& options)
-    : options_(options), threshold_(kMinThreshold), recent_threshold_(kMinThreshold) {}
-
 RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task,
                                    const QueryProfile& profile, TimePoint now) {
     UpdateAllGroups(now);
-    const auto [position, is_new] = groups_.try_emplace({user, group_id});
+    GroupId id(user, group_id);
+    active_groups_.insert(idle_groups_.extract(id));
+    const auto [position, is_new] = active_groups_.try_emplace(std::move(id));
     Group& group = position->second;
     if (is_new) {
-        group.start_time = now - profile.age;
-        threshold_ = std::max(threshold_ * (1 - (1 / kAveragedQueryCount)), kMinThreshold);
+        group.id = &position->first;
+        group.profile = profile;
+        group.deadline = profile.timeout ? std::optional(now + *profile.timeout) : std::nullopt;
+        group.arrival_index = arrival_count_++;
+        const double size = std::chrono::duration<double>(profile.expected_service) / options_.first_class_service;
+        const double short_size = std::clamp<double>(size, 1 / kMaxFullWeightSizePerMean, 1U << (kFirstLongClass - 1));
+        mean_size_ = std::lerp(mean_size_, short_size, 1 / kAveragedGroupCount);
     }
-    RaiseService(group, profile.attained_service);
+    UnlinkGroup(group);
+    group.attained_service = std::max<std::chrono::nanoseconds>(group.attained_service, profile.attained_service);
     if (group.unfinished_task_count++ == 0) {
-        group.user = active_group_counts_.try_emplace(user).first;
-        ++group.user->second;
+        group.user = user_counts_.try_emplace(user).first;
     }
     group.unstarted_tasks.push_back(&task);
-    UpdateGroup(group);
+    LinkGroup(group);
     return group;
 }
 
 ScheduledTask* RunQueue::PopTask(TimePoint now, bool can_start_task) {
     UpdateAllGroups(now);
-    Group* group = SelectGroup(now, can_start_task);
-    while (group != nullptr && UpdateGroup(*group)) {
-        group = SelectGroup(now, can_start_task);
+    can_start_task &= CountStartedTasks() < options_.max_started_task_count;
+    while (Group* group = SelectGroup(can_start_task)) {
+        const uint64_t selected_rank = group->rank;
+        UpdateGroup(*group);
+        if (group->rank > selected_rank) {
+            continue;
+        }
+        UnlinkGroup(*group);
+        auto& tasks = group->started_tasks.empty() ? group->unstarted_tasks : group->started_tasks;
+        ScheduledTask* task = tasks.front();
+        tasks.pop_front();
+        LinkGroup(*group);
+        return task;
     }
-    if (group == nullptr) {
-        return nullptr;
-    }
-    if (group->size_class == SizeClass::kBackground) {
-        // With a debt, the slot would otherwise be idle, and idle time does not count towards the share.
-        background_debt_ = std::min(background_debt_, {});
-        // Charging one slice in advance keeps the other slots from selecting background groups at the same time.
-        AddBackgroundDebt(options_.time_slice);
-    }
-    group->uses_large_share = group->size_class == SizeClass::kLarge && large_credit_.count() > 0;
-    auto& tasks = group->started_tasks.empty() ? group->unstarted_tasks : group->started_tasks;
-    ScheduledTask* task = tasks.front();
-    tasks.pop_front();
-    UpdateGroup(*group);
-    return task;
+    return nullptr;
 }
 
 void RunQueue::RemoveTasksIf(const std::function<bool(ScheduledTask*)>& predicate) {
-    auto groups = waiting_groups_ | std::views::values | std::views::join | std::views::values;
-    for (Group* group : std::vector(groups.begin(), groups.end())) {
-        if (std::erase_if(group->started_tasks, predicate) + std::erase_if(group->unstarted_tasks, predicate) > 0) {
-            UpdateGroup(*group);
+    for (Group& group : std::views::values(active_groups_)) {
+        if (std::erase_if(group.started_tasks, predicate) + std::erase_if(group.unstarted_tasks, predicate) > 0) {
+            UpdateGroup(group);
         }
     }
 }
 
-void RunQueue::StartTask(Group& group) { AddStartedTasks(group, 1); }
-
-void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds service) {
-    ChargeShares(group, service);
-    RaiseService(group, group.attained_service + (service / options_.slot_count));
-    UpdateGroup(group);
+void RunQueue::StartTask(Group& group) {
+    UnlinkGroup(group);
+    ++group.started_task_count;
+    LinkGroup(group);
 }
 
-void RunQueue::ChargeShares(const Group& group, std::chrono::nanoseconds service) {
-    if (group.size_class == SizeClass::kBackground) {
-        AddBackgroundDebt(service - options_.time_slice);
-    } else if (background_debt_.count() > 0) {
-        background_debt_ -= std::min<std::chrono::duration<double>>(service, background_debt_);
+void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds cpu_time) {
+    ChargeShares(group, cpu_time);
+    AddService(group, cpu_time / options_.slot_count);
+}
+
+void RunQueue::ChargeShares(const Group& group, std::chrono::nanoseconds cpu_time) {
+    const std::chrono::duration<double> max_credit = options_.stall_timeout * options_.slot_count;
+    double short_weight = 0;
+    for (uint32_t index = 0; index < kFirstLongClass; ++index) {
+        short_weight += GetShortClassWeight(index);
     }
-    if (group.uses_large_share) {
-        large_credit_ -= service * (1 - options_.large_share);
-    } else if (HasWaitingLargeGroup()) {
-        // The limit applies while no large group can start a task.
-        large_credit_ = std::min<std::chrono::duration<double>>(large_credit_ + (service * options_.large_share),
-                                                                options_.stall_timeout);
+    const auto long_class_count = std::ranges::count_if(&classes_[kFirstLongClass], &classes_[kMaintenanceClass],
+                                                        [](const auto& item) { return item.group_count > 0; });
+    for (uint32_t index = 0; index < kClassCount; ++index) {
+        SizeClass& size_class = classes_[index];
+        if (size_class.group_count == 0) {
+            size_class.credit = std::min<std::chrono::duration<double>>(
+                size_class.credit + (cpu_time * options_.saved_share), max_credit * (index < kFirstLongClass ? 1 : 0));
+        }
+        if (!size_class.IsWaiting() && index != group.size_class) {
+            continue;
+        }
+        double share = options_.maintenance_share;
+        if (index < kFirstLongClass) {
+            share = options_.short_share * GetShortClassWeight(index) / short_weight;
+        } else if (index < kMaintenanceClass) {
+            share = options_.long_share / static_cast<double>(long_class_count);
+        }
+        const double net_share = index == group.size_class ? share - 1 : share;
+        size_class.credit = std::clamp<std::chrono::duration<double>>(size_class.credit + (cpu_time * net_share),
+                                                                      -max_credit, max_credit);
     }
 }
 
-void RunQueue::MarkGroupLarge(Group& group) {
-    group.min_size_class = SizeClass::kLarge;
-    UpdateGroup(group);
+void RunQueue::ChargeBlockedTime(Group& group, std::chrono::nanoseconds duration) {
+    AddService(group, duration / options_.max_started_task_count);
 }
 
 void RunQueue::RequeueTask(Group& group, ScheduledTask& task) {
@@ -141,202 +141,147 @@ void RunQueue::RequeueTask(Group& group, ScheduledTask& task) {
 }
 
 void RunQueue::RestartTask(Group& group, ScheduledTask& task) {
+    UnlinkGroup(group);
     group.unstarted_tasks.push_front(&task);
-    AddStartedTasks(group, -1);
+    --group.started_task_count;
+    LinkGroup(group);
 }
 
 void RunQueue::FinishTask(Group& group, TimePoint now) {
-    AddStartedTasks(group, -1);
+    UnlinkGroup(group);
+    --group.started_task_count;
     group.last_finish_time = now;
-    if (--group.unfinished_task_count == 0 && --group.user->second == 0) {
-        active_group_counts_.erase(group.user);
-    }
-}
-
-std::optional<RunQueue::SizeClass> RunQueue::FindClassToEvict(uint32_t exiting_task_count) const {
-    if (CountStartedTasks() >= options_.max_started_task_count + exiting_task_count) {
-        for (const SizeClass size_class : {SizeClass::kBackground, SizeClass::kLarge}) {
-            if (CountQuotaTasks(size_class) > GetQuota(size_class) + exiting_task_count) {
-                return size_class;
-            }
+    if (--group.unfinished_task_count == 0) {
+        if (std::ranges::max(group.user->second) == 0) {
+            user_counts_.erase(group.user);
         }
+        idle_groups_.insert(active_groups_.extract(*group.id));
     }
-    return std::nullopt;
+    LinkGroup(group);
 }
 
-double RunQueue::ComputeDelayFactor(const Group& group) const {
-    const double service = std::max(group.attained_service, options_.time_slice) / GetThreshold();
-    const double largeness = std::clamp(service - 1, 0.0, 1.0);
-    // A query that runs far longer than others also becomes far older, so a constant factor would not limit its share.
-    return std::min(1.0, service / kMinTypicalService) * std::pow(options_.large_query_delay_factor, largeness) *
-           std::max(1.0, service / kMaxLargeService);
-}
-
-std::chrono::duration<double> RunQueue::GetThreshold() const { return std::max(threshold_, recent_threshold_); }
-
-uint32_t RunQueue::CountStartedTasks() const {
-    return std::reduce(started_task_counts_.begin(), started_task_counts_.end());
-}
-
-/// Each class can start half as many tasks as the preceding one, and at least enough to use every slot.
-uint32_t RunQueue::GetQuota(SizeClass size_class) const {
-    return std::max(options_.max_started_task_count >> static_cast<uint32_t>(size_class), options_.slot_count);
-}
-
-uint32_t RunQueue::CountQuotaTasks(SizeClass size_class) const {
-    return started_task_counts_[static_cast<size_t>(size_class)] -
-           (size_class == SizeClass::kLarge ? exempt_task_count_ : 0);
-}
-
-bool RunQueue::IsBarelyLarge(const Group& group) const {
-    return group.size_class == SizeClass::kLarge && group.min_size_class == SizeClass::kTypical &&
-           group.attained_service <= GetThreshold() * kMaxBarelyLargeService;
-}
-
-/// Without an exemption, a barely large query would wait for the end of a task of far lower priority. Exempt tasks take
-/// at most half of the room that the quotas leave to typical queries, and none from the quotas.
-bool RunQueue::CanExemptTask() const {
-    return GetQuota(SizeClass::kLarge) + GetQuota(SizeClass::kBackground) + (2 * (exempt_task_count_ + 1)) <=
-           options_.max_started_task_count;
-}
-
-bool RunQueue::CanStartTask(const PriorityClass& priority_class) const {
-    const uint32_t total_count = CountStartedTasks();
-    const uint32_t class_count = CountQuotaTasks(priority_class.size_class);
-    const bool is_exempt = priority_class.next_task == NextTask::kExemptible && CanExemptTask();
-    // Without this exception, tasks that never end could keep the other queries of their class from running.
-    const bool can_exceed_quota = priority_class.next_task != NextTask::kFurtherUnstarted &&
-                                  total_count + GetQuota(SizeClass::kBackground) < options_.max_started_task_count;
-    return total_count < options_.max_started_task_count &&
-           (class_count < GetQuota(priority_class.size_class) || can_exceed_quota || is_exempt);
-}
-
-void RunQueue::AddStartedTasks(Group& group, int task_count) {
-    group.started_task_count += task_count;
-    started_task_counts_[static_cast<size_t>(group.size_class)] += task_count;
-    UpdateGroup(group);
-}
-
-RunQueue::PriorityClass RunQueue::ClassifyGroup(const Group& group) const {
-    const double user_factor = std::max(1.0, group.user->second / static_cast<double>(active_group_counts_.size()));
-    const NextTask first_task = IsBarelyLarge(group) ? NextTask::kExemptible : NextTask::kFirstUnstarted;
-    const NextTask unstarted_task = group.started_task_count == 0 ? first_task : NextTask::kFurtherUnstarted;
-    return {.size_class = group.size_class,
-            .next_task = group.started_tasks.empty() ? unstarted_task : NextTask::kStarted,
-            .delay_factor = RoundDelayFactor(ComputeDelayFactor(group) * user_factor)};
-}
-
-bool RunQueue::UpdateGroup(Group& group) {
-    started_task_counts_[static_cast<size_t>(group.size_class)] -= group.started_task_count;
-    group.size_class = std::max(ClassifyService(group.attained_service / GetThreshold()), group.min_size_class);
-    started_task_counts_[static_cast<size_t>(group.size_class)] += group.started_task_count;
-    exempt_task_count_ -= group.has_exempt_task ? 1 : 0;
-    group.has_exempt_task = group.started_task_count > 0 && IsBarelyLarge(group) && CanExemptTask();
-    exempt_task_count_ += group.has_exempt_task ? 1 : 0;
-
-    const bool is_waiting = !group.started_tasks.empty() || !group.unstarted_tasks.empty();
-    const auto priority_class = is_waiting ? std::optional(ClassifyGroup(group)) : std::nullopt;
-    if (group.queue_position) {
-        const auto [class_position, position] = *group.queue_position;
-        if (class_position->first == priority_class) {
-            return false;
-        }
-        class_position->second.erase(position);
-        if (class_position->second.empty()) {
-            waiting_groups_.erase(class_position);
-        }
-        group.queue_position.reset();
+std::optional<uint32_t> RunQueue::FindMinClassToEvict() const {
+    const Group* group = CountStartedTasks() < options_.max_started_task_count ? nullptr : SelectGroup(true);
+    if (group == nullptr || !group->started_tasks.empty()) {
+        return std::nullopt;
     }
-    if (priority_class) {
-        const auto class_position = waiting_groups_.try_emplace(*priority_class).first;
-        group.queue_position.emplace(class_position, class_position->second.emplace(group.start_time, &group));
+    const uint32_t size_class = group->size_class == kMaintenanceClass ? kFirstLongClass : group->size_class;
+    const uint32_t min_class = size_class + (size_class < kFirstLongClass ? 2 : 1);
+    const bool holds_most = 2 * CountStartedTasks(min_class, kMaintenanceClass) > options_.max_started_task_count;
+    return holds_most ? std::optional(min_class) : std::nullopt;
+}
+
+void RunQueue::UnlinkGroup(Group& group) {
+    if (group.unfinished_task_count == 0) {
+        return;
     }
-    return true;
+    SizeClass& size_class = classes_[group.size_class];
+    size_class.resumable_groups.erase({group.rank, group.arrival_index});
+    size_class.startable_groups.erase({group.rank, group.arrival_index});
+    size_class.started_task_count -= group.started_task_count;
+    --size_class.group_count;
+    --group.user->second[group.base_class];
 }
 
-RunQueue::Group* RunQueue::FindRunnableGroup(const GroupsByClass::value_type& entry, bool can_start_task) const {
-    const auto& [priority_class, groups] = entry;
-    if (priority_class.next_task == NextTask::kStarted) {
-        return groups.begin()->second;
+void RunQueue::LinkGroup(Group& group) {
+    if (group.unfinished_task_count == 0) {
+        return;
     }
-    // A query becomes large while its tasks run. Until its own turn, they would hold memory that older queries need.
-    if (priority_class.size_class == SizeClass::kLarge) {
-        const auto& [first_class, first_groups] =
-            *waiting_groups_.lower_bound({.size_class = SizeClass::kLarge, .delay_factor = 0});
-        if (first_class.next_task == NextTask::kStarted && first_class.delay_factor <= priority_class.delay_factor) {
-            return first_groups.begin()->second;
-        }
+    const auto size = std::max(EstimateGroupSize(group), options_.time_slice);
+    group.base_class = group.profile.is_background ? kMaintenanceClass : ClassifyService(size);
+    const double user_factor = ++group.user->second[group.base_class] / static_cast<double>(user_counts_.size());
+    group.size_class = std::max(group.base_class, ClassifyService(size * user_factor));
+    // In arrival order, every query of an overloaded class would start just before its deadline, and none finish.
+    const bool is_late = group.deadline && (*group.deadline - now_) * options_.long_share <
+                                               group.profile.expected_service - group.attained_service;
+    group.rank = LoadAccount::MakeRank((2 * group.size_class) + (is_late ? 1 : 0), group.profile.start_time);
+    group.load_account->rank.store(group.rank, std::memory_order_relaxed);
+
+    SizeClass& size_class = classes_[group.size_class];
+    ++size_class.group_count;
+    size_class.started_task_count += group.started_task_count;
+    if (!group.started_tasks.empty()) {
+        size_class.resumable_groups[{group.rank, group.arrival_index}] = &group;
+    } else if (!group.unstarted_tasks.empty() && group.started_task_count < GetQuota(group.size_class, 2)) {
+        size_class.startable_groups[{group.rank, group.arrival_index}] = &group;
     }
-    return can_start_task && CanStartTask(priority_class) ? groups.begin()->second : nullptr;
 }
 
-bool RunQueue::HasWaitingLargeGroup() const {
-    const auto entry = waiting_groups_.lower_bound({.size_class = SizeClass::kLarge, .delay_factor = 0});
-    return entry != waiting_groups_.end() && entry->first.size_class == SizeClass::kLarge;
-}
-
-RunQueue::Group* RunQueue::SelectGroup(TimePoint now, bool can_start_task) const {
-    enum class Precedence : uint8_t { kIdleTime, kPriority, kLargeShare, kBackgroundShare };
-    Group* selected_group = nullptr;
-    std::pair<Precedence, double> max_priority;
-    for (const auto& entry : waiting_groups_) {
-        const auto& [priority_class, groups] = entry;
-        const std::chrono::duration<double> age = now + options_.time_slice - groups.begin()->first;
-        std::pair priority(Precedence::kPriority, age.count() / priority_class.delay_factor);
-        if (priority_class.size_class == SizeClass::kBackground) {
-            priority.first = background_debt_.count() <= 0 ? Precedence::kBackgroundShare : Precedence::kIdleTime;
-        } else if (priority_class.size_class == SizeClass::kLarge && large_credit_.count() > 0) {
-            // By priority, a stream of barely large queries would take the whole share.
-            priority = {Precedence::kLargeShare, age.count()};
-        }
-        if (selected_group != nullptr && priority <= max_priority) {
-            continue;
-        }
-        if (Group* group = FindRunnableGroup(entry, can_start_task)) {
-            selected_group = group;
-            max_priority = priority;
-        }
-    }
-    return selected_group;
-}
-
-void RunQueue::RaiseService(Group& group, std::chrono::nanoseconds service) {
-    const auto counted_service = std::min<std::chrono::duration<double>>(service, threshold_);
-    if (counted_service > group.attained_service) {
-        threshold_ += (counted_service - group.attained_service) * kThresholdPerMean / kAveragedQueryCount;
-    }
-    group.attained_service = std::max(group.attained_service, service);
-}
-
-void RunQueue::RecordCompletion(const Group& group) {
-    const auto counted_service = std::min<std::chrono::duration<double>>(group.attained_service, GetThreshold());
-    recent_threshold_ += ((counted_service * kThresholdPerMean) - recent_threshold_) / kRecentQueryCount;
-    recent_threshold_ = std::min(recent_threshold_, kMaxRecentThreshold);
-}
-
-void RunQueue::AddBackgroundDebt(std::chrono::nanoseconds service) {
-    background_debt_ += service * ((1 / options_.background_share) - 1);
+void RunQueue::UpdateGroup(Group& group) {
+    UnlinkGroup(group);
+    LinkGroup(group);
 }
 
 void RunQueue::UpdateAllGroups(TimePoint now) {
+    now_ = now;
     if (now < next_update_time_) {
         return;
     }
     next_update_time_ = now + kUpdateInterval;
-    for (Group& group : std::views::values(groups_)) {
-        if (group.unfinished_task_count == 0 && now - group.last_finish_time >= kUpdateInterval &&
-            std::exchange(group.can_record_completion, false)) {
-            RecordCompletion(group);
+    std::erase_if(idle_groups_,
+                  [&](const auto& entry) { return now - entry.second.last_finish_time >= kIdleGroupTtl; });
+    for (Group& group : std::views::values(active_groups_)) {
+        UpdateGroup(group);
+    }
+}
+
+void RunQueue::AddService(Group& group, std::chrono::nanoseconds service) {
+    const std::chrono::microseconds load_service(group.load_account->uncharged_microseconds.exchange(0));
+    group.attained_service += service + (std::chrono::nanoseconds(load_service) / options_.slot_count);
+    UpdateGroup(group);
+}
+
+uint32_t RunQueue::ClassifyService(std::chrono::duration<double> service) const {
+    const uint32_t doubling_count = std::bit_width(static_cast<uint64_t>(service / options_.first_class_service));
+    if (doubling_count < kFirstLongClass) {
+        return doubling_count;
+    }
+    return std::min(kFirstLongClass + ((doubling_count - kFirstLongClass) / kDoublingsPerLongClass),
+                    kMaintenanceClass - 1);
+}
+
+uint32_t RunQueue::CountStartedTasks(uint32_t begin_class, uint32_t end_class) const {
+    uint32_t count = 0;
+    for (uint32_t index = begin_class; index < end_class; ++index) {
+        count += classes_[index].started_task_count;
+    }
+    return count;
+}
+
+uint32_t RunQueue::GetQuota(uint32_t size_class, uint32_t divisor) const {
+    const uint32_t max_count = options_.max_started_task_count;
+    return size_class == 0 ? UINT32_MAX : std::max(options_.slot_count, max_count / kClassQuotaDivisor / divisor);
+}
+
+double RunQueue::GetShortClassWeight(uint32_t size_class) const {
+    const double middle_size = (1U << size_class) / std::numbers::sqrt2;
+    const double size_factor = std::min(1.0, kMaxFullWeightSizePerMean * mean_size_ / middle_size);
+    return std::min(classes_[size_class].group_count, kMaxWeightedGroupCount) * size_factor * size_factor;
+}
+
+RunQueue::Group* RunQueue::FindFirstGroup(uint32_t size_class, bool can_start_task) const {
+    const auto& [resumable_groups, startable_groups, group_count, started_task_count, credit] = classes_[size_class];
+    if (can_start_task && !startable_groups.empty() && started_task_count < GetQuota(size_class) &&
+        (resumable_groups.empty() || startable_groups.begin()->first < resumable_groups.begin()->first)) {
+        return startable_groups.begin()->second;
+    }
+    return resumable_groups.empty() ? nullptr : resumable_groups.begin()->second;
+}
+
+RunQueue::Group* RunQueue::SelectGroup(bool can_start_task) const {
+    // The long classes are checked first, so that the credit that short ones have saved cannot reduce their share.
+    for (uint32_t offset = 0; offset < kClassCount; ++offset) {
+        const uint32_t index = (kFirstLongClass + offset) % kClassCount;
+        if (Group* group = classes_[index].credit.count() > 0 ? FindFirstGroup(index, can_start_task) : nullptr) {
+            return group;
         }
     }
-    std::erase_if(groups_, [&](const auto& entry) {
-        return entry.second.unfinished_task_count == 0 && now - entry.second.last_finish_time >= kIdleGroupTtl;
-    });
-    for (Group& group : std::views::values(groups_)) {
-        if (group.unfinished_task_count > 0) {
-            UpdateGroup(group);
+    for (uint32_t index = 0; index < kClassCount; ++index) {
+        if (Group* group = FindFirstGroup(index, can_start_task)) {
+            return group;
         }
     }
+    return nullptr;
 }
 
 }  // namespace splitplan

@@ -1,4 +1,4 @@
-// The scheduling policy of a worker: accumulating priority by measured service. See journal/measured-service.md.
+// The scheduling policy of a worker: shortest expected service first. See docs/workers.md.
 #pragma once
 
 #include <array>
@@ -8,7 +8,8 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <vector>
+
+#include "scan/load_account.hpp"
 
 namespace splitplan {
 
@@ -21,67 +22,63 @@ struct SchedulerOptions {
     uint32_t max_queued_task_count = 200'000;
     std::chrono::nanoseconds time_slice = std::chrono::milliseconds(2);
     std::chrono::nanoseconds stall_timeout = std::chrono::milliseconds(25);
-    /// On a saturated worker, a large query waits this many times as long as a typical one.
-    uint32_t large_query_delay_factor = 300;
-    /// The share of a saturated worker's CPU time that goes to background groups, which prevents starvation.
-    double background_share = 0.2;
-    /// The share that is reserved for the oldest large group, whatever its delay factor.
-    double large_share = 0.1;
+    /// The upper bound of the first size class. Preempting a smaller query costs more than it saves.
+    std::chrono::nanoseconds first_class_service = std::chrono::milliseconds(10);
+    // The guaranteed shares of a saturated worker. The short classes yield to the others, and any remainder goes to the
+    // smallest class.
+    double short_share = 0.7;  ///< Divided among the short classes by GetShortClassWeight.
+    double long_share = 0.2;   ///< Divided equally among the long classes.
+    double maintenance_share = 0.15;
+    /// An empty short class saves this share, up to `stall_timeout` per slot, so its next query runs uninterrupted.
+    double saved_share = 0.2;
 };
 
-/// What the coordinator has measured of a query when it submits tasks.
+/// What the coordinator knows of a query when it submits tasks. Service is CPU and I/O time per slot of the cluster.
 struct QueryProfile {
-    std::chrono::microseconds age{0};
-    std::chrono::microseconds attained_service{0};  ///< On all workers, per slot of the cluster.
+    std::chrono::microseconds start_time{0};  ///< On the coordinator's clock, so that all workers get the same value.
+    std::chrono::microseconds expected_service{0};
+    std::chrono::microseconds attained_service{0};
+    std::optional<std::chrono::microseconds> timeout;
+    bool is_background = false;
 };
 
-/// Orders waiting tasks by the priority of their group, the tasks of one query. The priority is the query's age divided
-/// by a delay factor, which grows with the service that it has attained, relative to the mean of the recent queries. So
-/// queries of similar size run in arrival order, and a small query overtakes a large one for a bounded time. Performs
-/// no I/O and reads no clock. Selecting a task takes logarithmic amortized time in the number of groups.
-/// Not thread-safe.
+/// Orders waiting tasks by the size class of their group, the tasks of one query, and then by its start time. A class
+/// that has received less than its guaranteed share runs first, so none starves. Performs no I/O and reads no clock.
+/// Selecting a task takes logarithmic amortized time in the number of groups. Not thread-safe.
 class RunQueue {
 public:
     using TimePoint = std::chrono::steady_clock::time_point;
 
-    /// Large and background groups each have a quota of started tasks. Background groups get only idle time and
-    /// `background_share`. Large groups get `large_share` in addition to what their priority gives them.
-    enum class SizeClass : uint8_t { kTypical, kLarge, kBackground };
-    /// Why a waiting group may be unable to run. kExemptible is the first unstarted task of a barely large group.
-    enum class NextTask : uint8_t { kStarted, kExemptible, kFirstUnstarted, kFurtherUnstarted };
+    /// The bounds of short classes double. Those of long classes, from kFirstLongClass, grow by a factor of 8.
+    static constexpr uint32_t kFirstLongClass = 7;
+    static constexpr uint32_t kMaintenanceClass = 12;
+    static constexpr uint32_t kClassCount = kMaintenanceClass + 1;
 
-    struct Group;
+    /// The number of a user's groups with unfinished tasks, by their `base_class`.
+    using UserCounts = std::map<std::string, std::array<uint32_t, kClassCount>>;
 
-    /// The groups of one class keep their order as time passes, so only the oldest can have the highest priority.
-    struct PriorityClass {
-        SizeClass size_class = SizeClass::kTypical;
-        NextTask next_task = NextTask::kStarted;
-        double delay_factor = 1;  ///< Includes the user's factor. Rounded, which bounds the number of classes.
-
-        auto operator<=>(const PriorityClass&) const = default;
-    };
-    using GroupsByStartTime = std::multimap<TimePoint, Group*>;
-    using GroupsByClass = std::map<PriorityClass, GroupsByStartTime>;
+    using GroupId = std::pair<std::string, std::string>;  ///< The user and the query.
 
     struct Group {
-        TimePoint start_time;
+        const GroupId* id = nullptr;
+        QueryProfile profile;                          ///< Of the first task.
+        std::optional<TimePoint> deadline;             ///< From `profile.timeout`.
+        std::chrono::nanoseconds attained_service{0};  ///< Includes the slices of unfinished tasks on this worker.
+        std::shared_ptr<LoadAccount> load_account = std::make_shared<LoadAccount>();
         std::deque<ScheduledTask*> started_tasks;
         std::deque<ScheduledTask*> unstarted_tasks;
         uint64_t unfinished_task_count = 0;
-        uint32_t started_task_count = 0;               ///< Waiting, running or blocked.
-        std::chrono::nanoseconds attained_service{0};  ///< Per slot.
-        SizeClass size_class = SizeClass::kTypical;
-        SizeClass min_size_class = SizeClass::kTypical;
-        bool has_exempt_task = false;       ///< One of its started tasks does not count towards the large quota.
-        bool uses_large_share = false;      ///< For its latest slice.
-        bool can_record_completion = true;  ///< False once it is recorded, or if a task was cancelled.
+        uint32_t started_task_count = 0;  ///< Waiting, running or blocked.
+        uint64_t arrival_index = 0;
         TimePoint last_finish_time;
-        std::map<std::string, uint32_t>::iterator user;  ///< Valid while the group has unfinished tasks.
-        /// Set while the group has waiting tasks.
-        std::optional<std::pair<GroupsByClass::iterator, GroupsByStartTime::iterator>> queue_position;
+        // These are valid while the group has unfinished tasks.
+        UserCounts::iterator user;
+        uint32_t base_class = 0;  ///< The `size_class` without the user's factor.
+        uint32_t size_class = 0;
+        uint64_t rank = 0;
     };
 
-    explicit RunQueue(const SchedulerOptions& options);
+    explicit RunQueue(const SchedulerOptions& options) : options_(options) {}
 
     /// Queues an unstarted task. The returned group is valid until FinishTask.
     Group& AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task,
@@ -90,11 +87,12 @@ public:
     ScheduledTask* PopTask(TimePoint now, bool can_start_task = true);
     void RemoveTasksIf(const std::function<bool(ScheduledTask*)>& predicate);
     void StartTask(Group& group);
-    void ChargeService(Group& group, std::chrono::nanoseconds service);
-    /// Like ChargeService, but affects only the reserved shares, and not the group's attained service.
-    void ChargeShares(const Group& group, std::chrono::nanoseconds service);
-    /// Subjects the group to the quota of large groups, whatever its service. Its priority does not change.
-    void MarkGroupLarge(Group& group);
+    /// Charges a slice of `cpu_time`, and the loads that have finished since the last call.
+    void ChargeService(Group& group, std::chrono::nanoseconds cpu_time);
+    /// Like ChargeService, but affects only the guaranteed shares, and not the group's attained service.
+    void ChargeShares(const Group& group, std::chrono::nanoseconds cpu_time);
+    /// Charges a task that was blocked for `duration` with its part of `max_started_task_count`.
+    void ChargeBlockedTime(Group& group, std::chrono::nanoseconds duration);
     /// Queues a started task.
     void RequeueTask(Group& group, ScheduledTask& task);
     /// Queues a started task that has exited, as an unstarted one.
@@ -102,48 +100,52 @@ public:
     /// Removes a started task that has exited.
     void FinishTask(Group& group, TimePoint now);
 
-    /// Returns the size class that must give up a started task, if no task can start and one is above its quota. A
-    /// class exceeds its quota when queries enter it with the tasks that they started earlier.
-    [[nodiscard]] std::optional<SizeClass> FindClassToEvict(uint32_t exiting_task_count) const;
-    [[nodiscard]] double ComputeDelayFactor(const Group& group) const;
+    /// If the next task to run cannot start because far larger queries hold most of `max_started_task_count`, returns
+    /// the first class that is far larger. The quotas prevent that unless queries exceed their expected service.
+    [[nodiscard]] std::optional<uint32_t> FindMinClassToEvict() const;
 
 private:
-    [[nodiscard]] std::chrono::duration<double> GetThreshold() const;
-    [[nodiscard]] uint32_t CountStartedTasks() const;
-    [[nodiscard]] uint32_t GetQuota(SizeClass size_class) const;
-    [[nodiscard]] uint32_t CountQuotaTasks(SizeClass size_class) const;
-    [[nodiscard]] bool IsBarelyLarge(const Group& group) const;
-    [[nodiscard]] bool CanExemptTask() const;
-    [[nodiscard]] bool CanStartTask(const PriorityClass& priority_class) const;
-    void AddStartedTasks(Group& group, int task_count);
-    [[nodiscard]] PriorityClass ClassifyGroup(const Group& group) const;
-    /// Moves `group` to its current class, or dequeues it if it has no waiting task. Returns false if nothing changed.
-    bool UpdateGroup(Group& group);
-    /// Returns the group that runs with the priority of the class in `entry`, or nullptr if none can.
-    [[nodiscard]] Group* FindRunnableGroup(const GroupsByClass::value_type& entry, bool can_start_task) const;
-    [[nodiscard]] bool HasWaitingLargeGroup() const;
-    [[nodiscard]] Group* SelectGroup(TimePoint now, bool can_start_task) const;
-    /// Does nothing if the group has already attained `service`.
-    void RaiseService(Group& group, std::chrono::nanoseconds service);
-    void RecordCompletion(const Group& group);
-    void AddBackgroundDebt(std::chrono::nanoseconds service);
+    using GroupsById = std::map<GroupId, Group>;
+    using GroupsByRank = std::map<std::pair<uint64_t, uint64_t>, Group*>;  ///< By `rank` and `arrival_index`.
+
+    struct SizeClass {
+        GroupsByRank resumable_groups;  ///< Those with a started task that waits.
+        GroupsByRank startable_groups;  ///< Those with an unstarted task, unless they are at their quota.
+        uint32_t group_count = 0;       ///< Those with unfinished tasks.
+        uint32_t started_task_count = 0;
+        /// Its guaranteed share of the CPU time that passed while it waited, minus the CPU time that it received.
+        std::chrono::duration<double> credit{0};
+
+        [[nodiscard]] bool IsWaiting() const { return !resumable_groups.empty() || !startable_groups.empty(); }
+    };
+
+    /// Every change to a group is enclosed in these two calls. They do nothing unless it has unfinished tasks.
+    void UnlinkGroup(Group& group);
+    void LinkGroup(Group& group);
+    void UpdateGroup(Group& group);
     /// Does nothing before `next_update_time_`.
     void UpdateAllGroups(TimePoint now);
+    void AddService(Group& group, std::chrono::nanoseconds service);
+
+    [[nodiscard]] uint32_t ClassifyService(std::chrono::duration<double> service) const;
+    [[nodiscard]] uint32_t CountStartedTasks(uint32_t begin_class = 0, uint32_t end_class = kClassCount) const;
+    /// Returns the limit on the started tasks of `size_class`, or on those of one of `divisor` groups in it.
+    [[nodiscard]] uint32_t GetQuota(uint32_t size_class, uint32_t divisor = 1) const;
+    /// Returns the weight by which the short class `size_class` takes part in `short_share`.
+    [[nodiscard]] double GetShortClassWeight(uint32_t size_class) const;
+    [[nodiscard]] Group* FindFirstGroup(uint32_t size_class, bool can_start_task) const;
+    [[nodiscard]] Group* SelectGroup(bool can_start_task) const;
 
     SchedulerOptions options_;
-    /// Includes recently finished groups, so that a query keeps its attained service from one call to the next.
-    std::map<std::pair<std::string, std::string>, Group> groups_;
+    GroupsById active_groups_;
+    /// Recently finished groups, so that a query keeps its attained service from one call to the next.
+    GroupsById idle_groups_;
     /// A group's class can be stale until the group is selected or UpdateAllGroups runs.
-    GroupsByClass waiting_groups_;
-    std::map<std::string, uint32_t> active_group_counts_;  ///< Groups with unfinished tasks, by user.
-    std::array<uint32_t, 3> started_task_counts_{};        ///< By SizeClass.
-    uint32_t exempt_task_count_ = 0;                       ///< Included in the count of SizeClass::kLarge.
-    /// The service that other groups must attain before background groups have priority again.
-    std::chrono::duration<double> background_debt_{0};
-    /// The part of `large_share` that has accrued while large groups waited, and that they have not used.
-    std::chrono::duration<double> large_credit_{0};
-    std::chrono::duration<double> threshold_;         ///< The service above which a query is large.
-    std::chrono::duration<double> recent_threshold_;  ///< A lower bound on it, from the latest completed queries.
+    std::array<SizeClass, kClassCount> classes_;
+    UserCounts user_counts_;  ///< Only of the users with unfinished tasks.
+    uint64_t arrival_count_ = 0;
+    double mean_size_ = 1;  ///< Of recent arrivals, in multiples of `first_class_service`.
+    TimePoint now_;
     TimePoint next_update_time_;
 };
 

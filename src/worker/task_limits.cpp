@@ -21,6 +21,8 @@ TaskLimits::TaskLimits(const StageContext& stage, ScheduledTask& scheduled_task,
               [&scheduled_task] { scheduled_task.PromoteTask(); }),
       disk_(stage.worker, stage.outputs->GetUsage()),
       charged_cpu_time_(GetThreadCpuTime()) {
+    stage.outputs->GetUsage().expected_microseconds =
+        stage.request.priority().expected_service_microseconds() * stage.worker.config.worker().thread_count();
     ResetThreadPageBytes();
 }
 
@@ -75,8 +77,7 @@ bool TaskLimits::TryReacquireMemory() {
 
 void TaskLimits::WaitForMemory() {
     ReportExpectedPageBytes(0);
-    scheduled_task_.RunBlocking(
-        [this] { memory_.WaitForMemory(stop_token_, [this] { scheduled_task_.MarkQueryLarge(); }); });
+    scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stop_token_); });
 }
 
 void TaskLimits::ChargeCpuTime() {

@@ -286,7 +286,7 @@ private:
                                                    : MakeDecodingReader(types, *position->second.batches);
     }
 
-    /// Creating an executor takes more CPU time than the threshold of large queries can be. The coordinator derives the
+    /// Creating an executor takes more CPU time than a small query needs. The coordinator derives the
     /// query's service from the profiler's time, so both omit it.
     void RunUncharged(const std::function<void()>& operation) {
         profiler_.RunUntimed([&] { scheduled_task_.RunUncharged(operation); });
@@ -313,8 +313,7 @@ private:
     std::optional<OutputWriter> output_;
     std::optional<ExecutionGuard> guard_;
     ScanTask scan_task_;
-    InputRelationPool::Holder relation_holder_{scan_task_.build_scheduler,
-                                               [this] { scheduled_task_.MarkQueryLarge(); }};
+    InputRelationPool::Holder relation_holder_{scan_task_.build_scheduler};
 };
 
 }  // namespace
@@ -343,9 +342,6 @@ std::optional<proto::TaskResult> LoadCompleteInputs(StageContext& stage) {
 
 proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, ScheduledTask& scheduled_task) {
     TaskProfiler profiler(stage, task.attempt_id());
-    if (stage.request.is_background()) {
-        scheduled_task.MarkQueryLarge();
-    }
     ClearUnusedStack();
     proto::TaskResult result;
     try {
@@ -357,6 +353,7 @@ proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, Sc
         RecordFailure(stage, exception, result);
     }
     result.set_is_cache_thrashing(stage.worker.column_cache.IsThrashing());
+    scheduled_task.ReportLoadCosts(*result.mutable_statistics());
     profiler.FinishTask(result);
     return result;
 }

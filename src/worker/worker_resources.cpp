@@ -10,6 +10,8 @@ constexpr uint64_t kMinQueryMemoryBytes = 128 << 20;
 constexpr uint64_t kDefaultDiskCacheBytes = 64ULL << 30;
 constexpr uint64_t kDefaultExchangeDiskBytes = 32ULL << 30;
 constexpr uint64_t kDefaultMaxQueryDiskBytes = 64ULL << 30;
+/// A worker that has had no free CPU slot for this long is saturated, and makes no spare copies of columns.
+constexpr std::chrono::seconds kIdleSlotTimeout{1};
 
 // Shares of the memory that the column cache does not take. The remainder covers DuckDB instances, RPC buffers and
 // fragmentation.
@@ -26,7 +28,6 @@ proto::NodeConfig ApplyDefaults(proto::NodeConfig config) {
     worker.set_exchange_disk_bytes(kDefaultExchangeDiskBytes);
     worker.set_max_query_disk_bytes(kDefaultMaxQueryDiskBytes);
     worker.set_upload_ttl_seconds(std::chrono::seconds(kDefaultUploadTtl).count());
-    worker.set_large_query_delay_factor(SchedulerOptions().large_query_delay_factor);
     worker.MergeFrom(config.worker());
     if (worker.memory_cache_bytes() == 0) {
         worker.set_memory_cache_bytes(worker.memory_limit_bytes() / 5 * 2);
@@ -73,11 +74,13 @@ WorkerResources::WorkerResources(const proto::NodeConfig& node_config, ObjectSto
       segment_directory(ResetSpillDirectory(config, "segments")),
       channels(config.security()),
       resident_memory(config.worker()),
-      column_cache(object_store, {.directory = std::filesystem::path(config.data_directory()) / "column_cache",
-                                  .memory_capacity_bytes = config.worker().memory_cache_bytes(),
-                                  .disk_capacity_bytes = config.worker().disk_cache_bytes(),
-                                  .thread_count = config.worker().thread_count(),
-                                  .run_decoder = std::bind_front(&ResidentMemory::RunDecoder, &resident_memory)}),
+      column_cache(object_store,
+                   {.directory = std::filesystem::path(config.data_directory()) / "column_cache",
+                    .memory_capacity_bytes = config.worker().memory_cache_bytes(),
+                    .disk_capacity_bytes = config.worker().disk_cache_bytes(),
+                    .thread_count = config.worker().thread_count(),
+                    .run_decoder = std::bind_front(&ResidentMemory::RunDecoder, &resident_memory),
+                    .wait_for_idle_time = [this] { return scheduler.WaitForIdleSlot(kIdleSlotTimeout); }}),
       batch_storage(ResetSpillDirectory(config, "batches"), GetMemoryShare(config, kBatchPercent)),
       units(std::chrono::seconds(config.worker().upload_ttl_seconds())),
       inputs(GetMemoryShare(config, kInputPercent), std::chrono::seconds(config.worker().upload_ttl_seconds())),
@@ -85,7 +88,6 @@ WorkerResources::WorkerResources(const proto::NodeConfig& node_config, ObjectSto
       executors(operator_memory.GetTaskLimitBytes(), ResetSpillDirectory(config, "operators"),
                 config.worker().thread_count()),
       scheduler({.slot_count = config.worker().thread_count(),
-                 .max_started_task_count = ChooseMaxStartedTaskCount(config.worker()),
-                 .large_query_delay_factor = config.worker().large_query_delay_factor()}) {}
+                 .max_started_task_count = ChooseMaxStartedTaskCount(config.worker())}) {}
 
 }  // namespace splitplan

@@ -94,11 +94,7 @@ private:
                 }
             });
         }
-        const proto::RunTasksRequest& request = stage_.request;
-        stage_.worker.scheduler.SubmitTasks(
-            request.user(), request.query_id(), std::move(functions), stage_.stop_token,
-            {.age = std::chrono::milliseconds(request.query_age_milliseconds()),
-             .attained_service = std::chrono::microseconds(request.query_service_microseconds())});
+        stage_.worker.scheduler.SubmitTasks(stage_.request, std::move(functions), stage_.stop_token);
         if (stage_.stop_token.stop_requested()) {
             stage_.worker.scheduler.PromoteCancelledTasks();  // `on_cancelled_` can have run before the submission.
         }

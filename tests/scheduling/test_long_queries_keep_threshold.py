@@ -66,6 +66,5 @@ def test_short_query_after_long_queries(start_cluster, long_query_count):
     check_query_after_long_queries(start_cluster, long_query_count, SHORT_QUERY)
 
 
-@pytest.mark.xfail(reason="medium_query_waits_behind_long_queries", strict=False)
 def test_medium_query_after_long_queries(start_cluster):
     check_query_after_long_queries(start_cluster, 80, MEDIUM_QUERY)

@@ -7,29 +7,72 @@
 namespace splitplan {
 namespace {
 
-TEST(LoadQueueTest, OrdersLoadsByPriorityAndThenBySubmission) {
-    const auto start_time = std::chrono::steady_clock::now() - std::chrono::seconds(1);
-    const LoadPriority high_priority{.start_time = start_time};
-    const LoadPriority low_priority{.start_time = start_time, .delay_factor = 20};
+LoadPriority MakeLoadPriority(uint64_t rank) {
+    auto account = std::make_shared<LoadAccount>();
+    account->rank = rank;
+    return account;
+}
+
+/// Returns the keys of `loads` in the order of their start. `change_ranks` runs while all are queued.
+std::string RunQueuedLoads(const LoadQueueOptions& options,
+                           const std::vector<std::pair<std::string, LoadPriority>>& loads,
+                           const std::function<void(LoadQueue&)>& change_ranks) {
     std::latch submitted(1);
-    std::latch finished(4);
+    std::latch finished(std::ssize(loads));
     std::string order;
+    LoadQueue queue(options);
+    queue.SubmitLoad({}, MakeLoadPriority(0), [&](const LoadPriority&) { submitted.wait(); });
+    for (const auto& [key, priority] : loads) {
+        queue.SubmitLoad(CacheKey::HashName(key), priority, [&, key](const LoadPriority&) {
+            order += key;
+            finished.count_down();
+        });
+    }
+    change_ranks(queue);
+    submitted.count_down();
+    finished.wait();
+    return order;
+}
+
+TEST(LoadQueueTest, OrdersLoadsByCurrentRankAndThenBySubmission) {
+    const LoadPriority first = MakeLoadPriority(1);
+    const LoadPriority second = MakeLoadPriority(2);
+    const LoadPriority demoted = MakeLoadPriority(0);
+    const auto change_ranks = [&](LoadQueue& queue) {
+        queue.RaisePriority(CacheKey::HashName("b"), first);
+        queue.RaisePriority(CacheKey::HashName("d"), second);
+        demoted->rank = 3;
+    };
+    EXPECT_EQ(
+        RunQueuedLoads({.oldest_load_interval = 100},
+                       {{"x", nullptr}, {"y", demoted}, {"a", second}, {"b", second}, {"c", second}, {"d", first}},
+                       change_ranks),
+        "bdacyx");
+}
+
+TEST(LoadQueueTest, StartsTheOldestLoadAtIntervals) {
+    const LoadPriority urgent = MakeLoadPriority(1);
+    EXPECT_EQ(
+        RunQueuedLoads({.oldest_load_interval = 3},
+                       {{"x", nullptr}, {"y", nullptr}, {"a", urgent}, {"b", urgent}, {"c", urgent}, {"d", urgent}},
+                       [](LoadQueue&) {}),
+        "axbcyd");
+}
+
+TEST(LoadQueueTest, ChargesALoadThatOnlyWaits) {
+    const LoadPriority priority = MakeLoadPriority(0);
     {
-        LoadQueue queue(1);
-        queue.SubmitLoad(CacheKey::HashName("first"), high_priority, [&](LoadPriority) { submitted.wait(); });
-        for (const std::string key : {"a", "b", "c", "d"}) {
-            queue.SubmitLoad(CacheKey::HashName(key), key == "d" ? high_priority : low_priority,
-                             [&, key](LoadPriority) {
-                                 order += key;
-                                 finished.count_down();
-                             });
-        }
-        queue.RaisePriority(CacheKey::HashName("b"), high_priority);
-        queue.RaisePriority(CacheKey::HashName("d"), low_priority);
-        submitted.count_down();
+        std::latch finished(1);
+        LoadQueue queue({.thread_count = 2, .unreported_cost = &LoadAccount::unreported_store_microseconds});
+        queue.SubmitLoad({}, priority, [&](const LoadPriority&) {
+            std::this_thread::sleep_for(std::chrono::milliseconds(20));
+            finished.count_down();
+        });
         finished.wait();
     }
-    EXPECT_EQ(order, "bdac");
+    EXPECT_GE(priority->uncharged_microseconds, 10'000);
+    EXPECT_EQ(priority->unreported_store_microseconds, priority->uncharged_microseconds);
+    EXPECT_EQ(priority->unreported_disk_microseconds, 0);
 }
 
 }  // namespace

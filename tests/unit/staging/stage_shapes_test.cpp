@@ -256,5 +256,15 @@ TEST_F(StageShapesTest, OnlyOrderIndependentStagesAreDeterministic) {
     }
 }
 
+TEST_F(StageShapesTest, ShapeHashIgnoresOnlyConstants) {
+    const auto hash_shape = [&](const std::string& sql) { return DividePlan(PlanQuery(sql)).shape_hash(); };
+    const uint64_t shape_hash = hash_shape("SELECT sum(v) FROM facts WHERE md5(label) > 'a'");
+    EXPECT_EQ(hash_shape("SELECT sum(v) FROM facts WHERE md5(label) > 'bcd'"), shape_hash);
+    EXPECT_NE(hash_shape("SELECT sum(v) FROM facts WHERE sha1(label) > 'a'"), shape_hash);
+    EXPECT_NE(hash_shape("SELECT sum(DISTINCT v) FROM facts WHERE md5(label) > 'a'"), shape_hash);
+    EXPECT_NE(hash_shape("SELECT sum(k) FROM facts WHERE md5(label) > 'a'"), shape_hash);
+    EXPECT_NE(hash_shape("SELECT sum(v) FROM events WHERE md5(label) > 'a'"), shape_hash);
+}
+
 }  // namespace
 }  // namespace splitplan::test

@@ -63,13 +63,15 @@ TEST_F(InputRelationPoolTest, OnlyLargeRelationsWaitForMemory) {
     EXPECT_EQ(held_relation, nullptr);
 }
 
-TEST_F(InputRelationPoolTest, WaitingTaskPromotesHolderUntilItsWaitIsLong) {
+TEST_F(InputRelationPoolTest, WaitingTaskPromotesHolder) {
     int promotion_count = 0;
     const BuildScheduler holding_scheduler{.promote_task = [&] { ++promotion_count; }};
     InputRelationPool::Holder holder(holding_scheduler);
     auto held_relations = holder.AcquireRelations(std::array{MakeRequest(first, kCapacityBytes)});
-    const BuildScheduler waiting_scheduler{.time_slice = std::chrono::milliseconds(2)};
-    InputRelationPool::Holder waiter(waiting_scheduler, [&] { held_relations.clear(); });
+    const auto release_after_promotions = [&] { held_relations.resize(promotion_count == 0 ? 1 : 0); };
+    const BuildScheduler waiting_scheduler{.yield_cpu = release_after_promotions,
+                                           .time_slice = std::chrono::milliseconds(2)};
+    InputRelationPool::Holder waiter(waiting_scheduler);
     EXPECT_NE(waiter.AcquireRelations(std::array{MakeRequest(second, kCapacityBytes)})[0], nullptr);
     EXPECT_GT(promotion_count, 0);
 }

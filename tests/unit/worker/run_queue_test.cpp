@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "worker/cpu_scheduler.hpp"
 
 namespace splitplan {
@@ -8,281 +10,259 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-/// Runs in virtual time. The parameter scales every duration, which must not change any order.
-class RunQueueTest : public testing::TestWithParam<int> {
+/// Runs in virtual time, with one slot and a quota of 4 started tasks per class and 2 per query.
+class RunQueueTest : public testing::Test {
 protected:
-    /// Establishes a threshold of twice `time_unit_`.
-    RunQueueTest() { FinishQueries("typical", 3000, /*service=*/0.5); }
-
-    /// `age` and `service` are multiples of `time_unit_`.
-    RunQueue::Group& AddQuery(const std::string& name, int age = 0, double service = 0.5,
-                              const std::string& user = "") {
-        ScheduledTask& task = tasks_[name];
-        names_[&task] = name;
-        const auto attained_service = std::chrono::duration_cast<std::chrono::microseconds>(service * time_unit_);
-        return queue_.AddTask(user.empty() ? name : user, name, task,
-                              {.age = age * time_unit_, .attained_service = attained_service}, now_);
-    }
-
-    /// Adds `task_count` running tasks to a query, which must have the highest priority.
-    RunQueue::Group& StartTasks(const std::string& name, int task_count, double service = 0.5) {
-        RunQueue::Group* group = nullptr;
-        for (int index = 0; index < task_count; ++index) {
-            group = &AddQuery(name, /*age=*/0, service);
-            EXPECT_EQ(PopQuery(), name);
-            queue_.StartTask(*group);
+    /// Adds one task. A new query starts after all earlier ones, unless `profile` has a start time.
+    RunQueue::Group& AddQuery(const std::string& name, QueryProfile profile = {}, const std::string& user = "") {
+        ScheduledTask& task = tasks_.emplace_back();
+        if (profile.start_time == 0s) {
+            profile.start_time = 1h + std::chrono::microseconds(tasks_.size());
         }
-        return *group;
+        RunQueue::Group& group = queue_.AddTask(user.empty() ? name : user, name, task, profile, now_);
+        task_groups_[&task] = &group;
+        return group;
     }
 
-    void FinishQueries(const std::string& name_prefix, int query_count, double service) {
-        for (int index = 0; index < query_count; ++index) {
-            queue_.FinishTask(StartTasks(name_prefix + std::to_string(index), 1, service), now_);
+    /// Starts the next task, which stays blocked. Returns an empty name if none can start.
+    std::string StartNextTask() {
+        const ScheduledTask* task = queue_.PopTask(now_);
+        if (task == nullptr) {
+            return "";
         }
-        now_ += 1min;
+        queue_.StartTask(*task_groups_[task]);
+        return task_groups_[task]->id->second;
     }
 
-    /// Returns an empty name if no query can run.
-    std::string PopQuery() { return names_[queue_.PopTask(now_)]; }
-
-    std::vector<std::string> PopAllQueries() {
+    std::vector<std::string> StartAllTasks() {
         std::vector<std::string> names;
-        for (std::string name = PopQuery(); !name.empty(); name = PopQuery()) {
+        for (std::string name = StartNextTask(); !name.empty(); name = StartNextTask()) {
             names.push_back(name);
         }
         return names;
     }
 
-    /// Returns the share of the service that `group`, named "background", attains beside a stream of small queries.
-    double MeasureBackgroundShare(RunQueue::Group& group, std::chrono::nanoseconds background_slice) {
-        std::chrono::duration<double> background_service{0};
-        constexpr int kQueryCount = 20'000;
-        for (int index = 0; index < kQueryCount; ++index) {
-            RunQueue::Group& small_group = AddQuery(std::to_string(index));
-            while (PopQuery() == "background") {
-                RunBackgroundSlice(group, background_slice);
-                background_service += background_slice;
+    /// Returns the share of the CPU time that each query attains beside a stream of queries of one slice, whose tasks
+    /// never end and have slices of `slice`.
+    std::map<std::string, double> MeasureShares(std::chrono::nanoseconds slice) {
+        constexpr auto kDuration = 4s;
+        std::map<std::string, double> shares;
+        const RunQueue::Group* small_group = nullptr;
+        for (const auto end_time = now_ + kDuration; now_ < end_time;) {
+            small_group = small_group != nullptr ? small_group : &AddQuery(std::to_string(tasks_.size()));
+            ScheduledTask* task = queue_.PopTask(now_);
+            RunQueue::Group& group = *task_groups_[task];
+            if (group.started_task_count == 0) {
+                queue_.StartTask(group);
             }
-            queue_.StartTask(small_group);
-            queue_.ChargeService(small_group, 1ms);
-            queue_.FinishTask(small_group, now_);
+            const std::chrono::nanoseconds duration = &group == small_group ? 1ms : slice;
+            now_ += duration;
+            queue_.ChargeShares(group, duration);
+            if (&group == small_group) {
+                queue_.FinishTask(group, now_);
+                small_group = nullptr;
+            } else {
+                shares[group.id->second] += std::chrono::duration<double>(duration) / kDuration;
+                queue_.RequeueTask(group, *task);
+            }
         }
-        return background_service / (background_service + (kQueryCount * 1ms));
+        return shares;
     }
 
-    RunQueue::Group& AddBackgroundQuery() { return AddQuery("background", /*age=*/10'000, /*service=*/1000); }
-
-    void RunBackgroundSlice(RunQueue::Group& group, std::chrono::nanoseconds duration) {
-        queue_.ChargeService(group, duration);
-        queue_.RequeueTask(group, tasks_["background"]);
-    }
-
-    const std::chrono::microseconds time_unit_ = GetParam() * 100ms;
-    RunQueue queue_{{.max_started_task_count = 8, .large_query_delay_factor = 20, .background_share = 0.05}};
+    const SchedulerOptions options_{.max_started_task_count = 12};
+    RunQueue queue_{options_};
     RunQueue::TimePoint now_;
-    std::map<std::string, ScheduledTask> tasks_;
-    std::map<const ScheduledTask*, std::string> names_;
+    std::deque<ScheduledTask> tasks_;
+    std::map<const ScheduledTask*, RunQueue::Group*> task_groups_;
 };
 
-INSTANTIATE_TEST_SUITE_P(Scales, RunQueueTest, testing::Values(1, 100, 10'000));
-
-TEST_P(RunQueueTest, RunsQueriesOfSimilarSizeInArrivalOrder) {
-    AddQuery("second", /*age=*/9, /*service=*/0.3);
-    AddQuery("first", /*age=*/10, /*service=*/1.2);
-    AddQuery("fourth", /*age=*/11, /*service=*/5);
-    AddQuery("third", /*age=*/12, /*service=*/15);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("first", "second", "third", "fourth"));
+TEST_F(RunQueueTest, RunsTheShortestExpectedServiceFirst) {
+    AddQuery("background", {.is_background = true});
+    AddQuery("long", {.expected_service = 3s});
+    AddQuery("medium", {.expected_service = 300ms});
+    AddQuery("slightly_late", {.expected_service = 150ms, .attained_service = 450ms});
+    AddQuery("short", {.expected_service = 15ms});
+    AddQuery("unknown");
+    EXPECT_THAT(StartAllTasks(), ElementsAre("unknown", "short", "slightly_late", "medium", "long", "background"));
 }
 
-TEST_P(RunQueueTest, DelaysLargeQueryByAtMostTheDelayFactor) {
-    AddQuery("large", /*age=*/200, /*service=*/10);
-    AddQuery("older", /*age=*/11);
-    AddQuery("newer", /*age=*/9);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("older", "large", "newer"));
+TEST_F(RunQueueTest, OrdersOneClassByStartTimeWhateverTheArrivalOrder) {
+    AddQuery("third", {.start_time = 3s, .expected_service = 700ms});
+    AddQuery("first", {.start_time = 1s, .expected_service = 5s});
+    AddQuery("second", {.start_time = 2s, .expected_service = 2s});
+    EXPECT_THAT(StartAllTasks(), ElementsAre("first", "second", "third"));
 }
 
-TEST_P(RunQueueTest, CountsLocalServiceAndThatOfOtherWorkers) {
-    queue_.ChargeService(AddQuery("large here", /*age=*/60), 10 * time_unit_);
-    AddQuery("large elsewhere", /*age=*/50);
-    AddQuery("large elsewhere", /*age=*/50, /*service=*/10);
-    AddQuery("small", /*age=*/10);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large here", "large elsewhere", "large elsewhere"));
+TEST_F(RunQueueTest, AttainedServiceOverridesTheExpectation) {
+    queue_.ChargeService(AddQuery("on_this_worker", {.expected_service = 1ms}), 500ms);
+    AddQuery("on_other_workers", {.expected_service = 1ms, .attained_service = 4s});
+    AddQuery("medium", {.expected_service = 100ms});
+    EXPECT_THAT(StartAllTasks(), ElementsAre("medium", "on_this_worker", "on_other_workers"));
 }
 
-TEST_P(RunQueueTest, LimitsTheEffectOfOneHugeQueryOnTheThreshold) {
-    FinishQueries("huge", 1, /*service=*/10'000);
-    AddQuery("large", /*age=*/100, /*service=*/10);
-    AddQuery("small", /*age=*/10, /*service=*/1);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large"));
+TEST_F(RunQueueTest, KeepsAttainedServiceBetweenStages) {
+    RunQueue::Group& group = AddQuery("large");
+    StartNextTask();
+    queue_.ChargeService(group, 1s);
+    queue_.FinishTask(group, now_);
+    now_ += 1s;
+    AddQuery("large");
+    AddQuery("medium", {.expected_service = 100ms});
+    EXPECT_THAT(StartAllTasks(), ElementsAre("medium", "large"));
 }
 
-TEST_P(RunQueueTest, FrequentLargeQueriesDoNotMakeSmallerOnesTypical) {
-    for (int round = 0; round < 300; ++round) {
-        FinishQueries("small " + std::to_string(round), 9, /*service=*/0.5);
-        FinishQueries("very large " + std::to_string(round), 1, /*service=*/50);
+TEST_F(RunQueueTest, ChargesLoadsAndBlockedTime) {
+    RunQueue::Group& loading_group = AddQuery("loading");
+    loading_group.load_account->uncharged_microseconds = 500'000;
+    queue_.ChargeService(loading_group, 0s);
+    queue_.ChargeBlockedTime(AddQuery("blocked"), options_.max_started_task_count * 100ms);
+    const RunQueue::Group& short_group = AddQuery("short", {.expected_service = 30ms});
+    EXPECT_LT(short_group.load_account->rank, loading_group.load_account->rank);
+    EXPECT_THAT(StartAllTasks(), ElementsAre("short", "blocked", "loading"));
+}
+
+TEST_F(RunQueueTest, DefersAQueryThatCannotMeetItsDeadline) {
+    AddQuery("late", {.expected_service = 1s, .timeout = 45s});
+    AddQuery("almost_finished", {.expected_service = 2s, .attained_service = 1900ms, .timeout = 45s});
+    now_ += 43s;
+    AddQuery("new", {.expected_service = 1s, .timeout = 45s});
+    EXPECT_THAT(StartAllTasks(), ElementsAre("almost_finished", "new", "late"));
+}
+
+TEST_F(RunQueueTest, BurstOfOneUserDoesNotDelayAnotherUser) {
+    for (int index = 0; index < 300; ++index) {
+        AddQuery(std::to_string(index), {.expected_service = 5ms}, "burst_user");
     }
-    AddQuery("large", /*age=*/100, /*service=*/8);
-    AddQuery("small", /*age=*/10);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large"));
+    AddQuery("dashboard", {.expected_service = 100ms});
+    EXPECT_EQ(StartNextTask(), "dashboard");
 }
 
-TEST(RunQueueThresholdTest, FollowsCompletedQueriesButNotRunningOnes) {
-    for (const bool completes_queries : {false, true}) {
-        RunQueue queue({});
-        RunQueue::TimePoint now;
-        ScheduledTask task;
-        const QueryProfile profile{.attained_service = 100ms};
-        for (int index = 0; index < 60; ++index, now += 200ms) {
-            RunQueue::Group& group = queue.AddTask("user", std::to_string(index), task, profile, now);
-            if (completes_queries) {
-                queue.PopTask(now);
-                queue.StartTask(group);
-                queue.FinishTask(group, now);
-            }
-        }
-        EXPECT_EQ(queue.AddTask("user", "last", task, profile, now).size_class,
-                  completes_queries ? RunQueue::SizeClass::kTypical : RunQueue::SizeClass::kLarge);
-    }
-}
-
-TEST_P(RunQueueTest, DelaysLargeQueryFurtherAsItApproachesTheBackground) {
-    AddQuery("very large", /*age=*/300, /*service=*/48);
-    AddQuery("large", /*age=*/250, /*service=*/12);
-    AddQuery("small", /*age=*/10);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("large", "small", "very large"));
-}
-
-TEST_P(RunQueueTest, GivesBackgroundQueryWithShortSlicesItsShareOfTime) {
-    EXPECT_NEAR(MeasureBackgroundShare(AddBackgroundQuery(), 100us), 0.05, 0.003);
-}
-
-TEST_P(RunQueueTest, LimitsBackgroundQueryWithLongSlicesToItsShareOfTime) {
-    EXPECT_NEAR(MeasureBackgroundShare(AddBackgroundQuery(), 40ms), 0.05, 0.003);
-}
-
-TEST_P(RunQueueTest, DoesNotCountIdleTimeTowardsTheBackgroundShare) {
-    RunQueue::Group& group = AddBackgroundQuery();
-    for (int index = 0; index < 10'000; ++index) {
-        ASSERT_EQ(PopQuery(), "background");
-        RunBackgroundSlice(group, 10ms);
-    }
-    EXPECT_NEAR(MeasureBackgroundShare(group, 10ms), 0.05, 0.003);
-}
-
-TEST_P(RunQueueTest, GivesOldestLargeQueryItsShareBesideQueriesOfHigherPriority) {
-    RunQueue::Group& oldest = StartTasks("oldest", 1, /*service=*/40);
-    queue_.RequeueTask(oldest, tasks_["oldest"]);
-    now_ += 1ms;
-    RunQueue::Group& barely_large = StartTasks("barely large", 1, /*service=*/0.5);
-    queue_.MarkGroupLarge(barely_large);
-    queue_.RequeueTask(barely_large, tasks_["barely large"]);
-    std::map<std::string, int> slice_counts;
-    constexpr int kSliceCount = 1000;
-    for (int index = 0; index < kSliceCount; ++index) {
-        const std::string name = PopQuery();
-        ++slice_counts[name];
-        RunQueue::Group& group = name == "oldest" ? oldest : barely_large;
-        queue_.ChargeService(group, 100us);
-        queue_.RequeueTask(group, tasks_[name]);
-    }
-    EXPECT_NEAR(slice_counts["oldest"], kSliceCount * SchedulerOptions().large_share, 2);
-}
-
-TEST_P(RunQueueTest, RestoresPriorityOfUserWhoseOtherQueriesWereRemoved) {
-    std::vector<RunQueue::Group*> groups;
-    groups.reserve(100);
+TEST_F(RunQueueTest, LongQueriesOfAUserDoNotDelayItsShortOne) {
     for (int index = 0; index < 100; ++index) {
-        groups.push_back(&AddQuery(std::to_string(index), /*age=*/0, /*service=*/1, "alice"));
+        AddQuery(std::to_string(index), {.expected_service = 1s}, "busy_user");
     }
-    AddQuery("alice", /*age=*/2);
-    AddQuery("bob", /*age=*/1);
-    queue_.RemoveTasksIf([&](ScheduledTask* task) { return names_[task] != "alice" && names_[task] != "bob"; });
-    for (RunQueue::Group* group : groups) {
+    AddQuery("short", {.expected_service = 15ms}, "busy_user");
+    AddQuery("other", {.expected_service = 15ms});
+    EXPECT_EQ(StartNextTask(), "short");
+}
+
+TEST_F(RunQueueTest, RestoresTheRankOfAUserWhoseOtherQueriesEnded) {
+    std::vector<RunQueue::Group*> burst_groups(100);
+    for (size_t index = 0; index < burst_groups.size(); ++index) {
+        burst_groups[index] = &AddQuery(std::to_string(index), {}, "burst_user");
+    }
+    AddQuery("remaining", {}, "burst_user");
+    AddQuery("other");
+    queue_.RemoveTasksIf([&](ScheduledTask* task) { return std::ranges::count(burst_groups, task_groups_[task]) > 0; });
+    for (RunQueue::Group* group : burst_groups) {
         queue_.StartTask(*group);
         queue_.FinishTask(*group, now_);
     }
     now_ += 1s;
-    EXPECT_THAT(PopAllQueries(), ElementsAre("alice", "bob"));
+    EXPECT_THAT(StartAllTasks(), ElementsAre("remaining", "other"));
 }
 
-TEST_P(RunQueueTest, DelaysUserWithMoreQueriesThanThereAreUsers) {
-    for (int index = 0; index < 100; ++index) {
-        AddQuery(std::to_string(index), /*age=*/40, /*service=*/0.5, "alice");
+class RunQueueShareTest : public RunQueueTest, public testing::WithParamInterface<std::chrono::microseconds> {};
+
+INSTANTIATE_TEST_SUITE_P(Slices, RunQueueShareTest, testing::Values(100us, 2ms, 20ms));
+
+TEST_P(RunQueueShareTest, GivesTheOldestQueryOfEachClassItsShare) {
+    AddQuery("oldest_long", {.expected_service = 2s});
+    AddQuery("next_long", {.expected_service = 1s});
+    AddQuery("endless", {.attained_service = 1h});
+    AddQuery("background", {.is_background = true});
+    auto shares = MeasureShares(GetParam());
+    EXPECT_NEAR(shares["oldest_long"], options_.long_share / 2, 0.015);
+    EXPECT_EQ(shares["next_long"], 0);
+    EXPECT_NEAR(shares["endless"], options_.long_share / 2, 0.015);
+    EXPECT_NEAR(shares["background"], options_.maintenance_share, 0.015);
+}
+
+TEST_F(RunQueueTest, ShareOfAShortClassFallsWithItsSizeRelativeToTheMean) {
+    MeasureShares(2ms);  // Lowers the mean size to that of the small queries.
+    AddQuery("medium", {.expected_service = 30ms});
+    AddQuery("large", {.expected_service = 60ms});
+    MeasureShares(2ms);  // Spends the credit that their classes have saved.
+    auto shares = MeasureShares(2ms);
+    EXPECT_GT(shares["large"], 0.01);
+    EXPECT_NEAR(shares["medium"] / shares["large"], 4, 0.5);
+}
+
+TEST_P(RunQueueShareTest, IdleTimeDoesNotCountTowardsAShare) {
+    queue_.ChargeShares(AddQuery("long", {.expected_service = 2s}), 1h);
+    EXPECT_NEAR(MeasureShares(GetParam())["long"], options_.long_share, 0.015);
+}
+
+TEST_F(RunQueueTest, OccasionalShortQueryPrecedesTheShareOfALargerClass) {
+    AddQuery("waiting", {.expected_service = 300ms});
+    RunQueue::Group& running_group = AddQuery("running", {.expected_service = 100ms});
+    ASSERT_EQ(StartNextTask(), "running");
+    queue_.ChargeShares(running_group, 200ms);
+    AddQuery("short", {.expected_service = 15ms});
+    EXPECT_THAT(StartAllTasks(), ElementsAre("short", "waiting"));
+}
+
+TEST_F(RunQueueTest, StartsAFewLongQueriesAtATime) {
+    for (const char* name : {"first", "second", "third"}) {
+        for (int index = 0; index < 4; ++index) {
+            AddQuery(name, {.expected_service = 2s});
+        }
     }
-    AddQuery("bob", /*age=*/1);
-    EXPECT_EQ(PopQuery(), "bob");
+    EXPECT_THAT(StartAllTasks(), ElementsAre("first", "first", "second", "second"));
+    EXPECT_EQ(queue_.FindMinClassToEvict(), std::nullopt);
+    AddQuery("short");
+    AddQuery("longer", {.expected_service = 20s});
+    EXPECT_THAT(StartAllTasks(), ElementsAre("short", "longer"));
 }
 
-TEST_P(RunQueueTest, ReservesHalfOfTheStartedTasksForTypicalQueries) {
-    StartTasks("large", 4, /*service=*/10);
-    AddQuery("large");
-    EXPECT_EQ(PopQuery(), "");
-    StartTasks("small", 4);
-    AddQuery("small");
-    EXPECT_EQ(PopQuery(), "");
-    EXPECT_EQ(queue_.FindClassToEvict(0), std::nullopt);
+TEST_F(RunQueueTest, EvictsOnlyForAFarSmallerQueryThatCannotStart) {
+    std::vector<RunQueue::Group*> groups(options_.max_started_task_count);
+    for (size_t index = 0; index < groups.size(); ++index) {
+        groups[index] = &AddQuery(std::to_string(index));
+    }
+    EXPECT_EQ(StartAllTasks().size(), groups.size());
+    AddQuery("medium", {.expected_service = 100ms});
+    EXPECT_EQ(queue_.FindMinClassToEvict(), std::nullopt);
+    for (RunQueue::Group* group : groups) {
+        queue_.ChargeService(*group, 100ms);
+    }
+    EXPECT_EQ(queue_.FindMinClassToEvict(), std::nullopt);
+    for (RunQueue::Group* group : groups) {
+        queue_.ChargeService(*group, 100ms);
+    }
+    EXPECT_EQ(StartNextTask(), "");
+    EXPECT_EQ(queue_.FindMinClassToEvict(), groups[0]->size_class);
 }
 
-TEST_P(RunQueueTest, StartsOneTaskOfEachQueryBesideTasksThatNeverEnd) {
-    StartTasks("endless", 2, /*service=*/1000);
-    StartTasks("background", 1, /*service=*/1000);
-    AddQuery("background");
-    EXPECT_EQ(PopQuery(), "");
-}
-
-TEST_P(RunQueueTest, StartsOneTaskOfBarelyLargeQueryBesideFullQuotas) {
-    StartTasks("large", 4, /*service=*/10);
-    StartTasks("background", 2, /*service=*/1000);
-    AddQuery("other large", /*age=*/1000, /*service=*/10);
-    queue_.MarkGroupLarge(AddQuery("waits for memory", /*age=*/1000, /*service=*/2.5));
-    RunQueue::Group& group = StartTasks("barely large", 1, /*service=*/2.5);
-    ASSERT_EQ(group.size_class, RunQueue::SizeClass::kLarge);
-    AddQuery("next barely large", /*age=*/0, /*service=*/2.5);
-    EXPECT_EQ(PopQuery(), "");
-    StartTasks("small", 1);
-    EXPECT_EQ(queue_.FindClassToEvict(0), std::nullopt);
-
-    queue_.FinishTask(group, now_);
-    RunQueue::Group& next_group = StartTasks("next barely large", 1, /*service=*/2.5);
-    EXPECT_EQ(queue_.FindClassToEvict(0), std::nullopt);
-    queue_.ChargeService(next_group, 10 * time_unit_);
-    EXPECT_EQ(queue_.FindClassToEvict(0), RunQueue::SizeClass::kLarge);
-}
-
-TEST_P(RunQueueTest, ExemptTaskLeavesTheWholeQuotaToLargeQueries) {
-    StartTasks("barely large", 1, /*service=*/2.5);
-    StartTasks("large", 4, /*service=*/10);
-    AddQuery("large");
-    AddQuery("barely large");
-    EXPECT_EQ(PopQuery(), "");
-}
-
-TEST_P(RunQueueTest, EvictsTasksThatAQueryStartedBeforeItBecameLarge) {
-    RunQueue::Group& group = StartTasks("growing", 8);
-    EXPECT_EQ(queue_.FindClassToEvict(0), std::nullopt);
-    queue_.ChargeService(group, 10 * time_unit_);
-    EXPECT_EQ(queue_.FindClassToEvict(0), RunQueue::SizeClass::kLarge);
-    EXPECT_EQ(queue_.FindClassToEvict(/*exiting_task_count=*/1), std::nullopt);
-    queue_.RestartTask(group, tasks_["growing"]);
-    AddQuery("small");
-    EXPECT_THAT(PopAllQueries(), ElementsAre("small"));
-}
-
-TEST_P(RunQueueTest, FinishesStartedTasksBeforeThoseOfAnOlderQueryOfTheSameSize) {
-    RunQueue::Group& preempted = StartTasks("preempted", 1, /*service=*/10);
-    RunQueue::Group& very_large = StartTasks("very large", 1, /*service=*/48);
-    queue_.RequeueTask(preempted, tasks_["preempted"]);
-    queue_.RequeueTask(very_large, tasks_["very large"]);
-    AddQuery("older", /*age=*/100, /*service=*/10);
-    AddQuery("small", /*age=*/10);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("small", "preempted", "older", "very large"));
-}
-
-TEST_P(RunQueueTest, StartsNewQueryAtOnceWhereTypicalQueriesTakeMinutes) {
-    FinishQueries("finished", 3000, /*service=*/10'000);
-    AddQuery("running", /*age=*/5000, /*service=*/5000);
-    AddQuery("new", /*age=*/2);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("new", "running"));
+TEST_F(RunQueueTest, FinishesEveryTaskOfRandomQueriesWithinTheStartedLimit) {
+    std::mt19937 random(1);
+    std::map<ScheduledTask*, uint32_t> remaining_slice_counts;
+    size_t finished_count = 0;
+    constexpr size_t kTaskCount = 3000;
+    while (finished_count < kTaskCount) {
+        if (tasks_.size() < kTaskCount && (random() % 4 == 0 || finished_count == tasks_.size())) {
+            const uint32_t query_index = (tasks_.size() / 3) + (random() % 20);
+            AddQuery(std::to_string(query_index),
+                     {.expected_service = (1 << (random() % 24)) * 1us, .is_background = random() % 20 == 0},
+                     std::to_string(query_index % 5));
+        }
+        ScheduledTask* task = queue_.PopTask(now_ += 5ms);
+        ASSERT_NE(task, nullptr);
+        RunQueue::Group& group = *task_groups_[task];
+        if (remaining_slice_counts.try_emplace(task, 1 + (random() % 10)).second) {
+            queue_.StartTask(group);
+        }
+        ASSERT_LE(remaining_slice_counts.size(), options_.max_started_task_count);
+        queue_.ChargeService(group, 5ms);
+        if (--remaining_slice_counts[task] > 0) {
+            queue_.RequeueTask(group, *task);
+        } else {
+            remaining_slice_counts.erase(task);
+            queue_.FinishTask(group, now_);
+            ++finished_count;
+        }
+    }
+    EXPECT_EQ(queue_.PopTask(now_), nullptr);
 }
 
 }  // namespace

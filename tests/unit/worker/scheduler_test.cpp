@@ -73,17 +73,17 @@ TEST(CpuSchedulerTest, BuilderInheritsPriorityOfWaitingQuery) {
     const auto saturate_worker = [&](ScheduledTask& task) {
         const auto deadline = std::chrono::steady_clock::now() + 30s;
         while (received_value == 0 && std::chrono::steady_clock::now() < deadline) {
-            std::this_thread::sleep_for(5ms);  // Holds the slot without becoming a background query.
+            std::this_thread::sleep_for(5ms);  // Holds the slot without becoming a long query.
             task.YieldCpu();
         }
         EXPECT_EQ(received_value, 7);
     };
-    CpuScheduler scheduler({.time_slice = 1ns, .background_share = 1e-9});
+    CpuScheduler scheduler({.time_slice = 1ns, .long_share = 0});
     scheduler.SubmitTasks("alice", "background", {[&](ScheduledTask& task) { get_value(task, "background"); }}, {},
                           {.attained_service = 1h});
     build_started.wait();
-    scheduler.SubmitTasks("bob", "other", {saturate_worker}, {});
-    scheduler.SubmitTasks("alice", "short", {await_value}, {}, {.age = 1h});
+    scheduler.SubmitTasks("bob", "other", {saturate_worker}, {}, {.start_time = 1h});
+    scheduler.SubmitTasks("alice", "short", {await_value}, {});
 }
 
 TEST(CpuSchedulerTest, ReclaimsSlotOfTaskThatDoesNotYield) {
@@ -97,7 +97,7 @@ TEST(CpuSchedulerTest, ReclaimsSlotOfTaskThatDoesNotYield) {
     EXPECT_TRUE(both_running.try_wait());
 }
 
-TEST(CpuSchedulerTest, UnchargedOperationDoesNotRaiseTheDelayFactor) {
+TEST(CpuSchedulerTest, UnchargedOperationDoesNotRaiseTheRank) {
     std::latch finished(1);
     CpuScheduler scheduler({.stall_timeout = 0ms});
     const auto use_cpu_time = [&] {
@@ -106,19 +106,29 @@ TEST(CpuSchedulerTest, UnchargedOperationDoesNotRaiseTheDelayFactor) {
             scheduler.ReclaimStalledSlots();  // Charges the running slice.
         }
     };
-    const auto check_delay_factors = [&](ScheduledTask& task) {
+    const auto check_ranks = [&](ScheduledTask& task) {
         task.RunUncharged(use_cpu_time);
-        EXPECT_LE(task.GetLoadPriority().delay_factor, 1);
+        EXPECT_EQ(task.GetLoadPriority()->rank, 0);
         use_cpu_time();
         task.RunBlocking([] {});
-        EXPECT_GE(task.GetLoadPriority().delay_factor, SchedulerOptions().large_query_delay_factor);
+        EXPECT_GT(task.GetLoadPriority()->rank, 0);
     };
     scheduler.SubmitTasks("alice", "0", {[&](ScheduledTask& task) {
-                              check_delay_factors(task);
+                              check_ranks(task);
                               finished.count_down();
                           }},
                           {});
     finished.wait();
+}
+
+TEST(CpuSchedulerTest, HasNoIdleSlotWhileSaturated) {
+    std::latch released(1);
+    CpuScheduler scheduler({});
+    EXPECT_TRUE(scheduler.WaitForIdleSlot(0s));
+    scheduler.SubmitTasks("alice", "0", {[&](ScheduledTask&) { released.wait(); }}, {});
+    EXPECT_FALSE(scheduler.WaitForIdleSlot(10ms));
+    released.count_down();
+    EXPECT_TRUE(scheduler.WaitForIdleSlot(1h));
 }
 
 TEST(CpuSchedulerTest, RefusesOverloadAndRunsCancelledTasksFirst) {
