@@ -8,6 +8,7 @@
 
 namespace splitplan {
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a release is far below the size limit of a message.
 TaskDispatcher::~TaskDispatcher() {
     calls_.reset();
     const auto workers = std::views::values(retaining_workers_);
