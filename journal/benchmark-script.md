@@ -23,3 +23,20 @@ of the scopes found one missing row in 3,594.
 
 - A closed loop frees a slot after the client has computed the answer's totals. In a rehearsal on a saturated machine, 40 slots gave a mean of 26 in flight. The report prints that mean.
 - Sessions are Zipf-distributed, so one Python process has at least 15% of the requests. The report's `Client and link` shows when that matters.
+
+## First comparison
+
+`6fb4b1f8` and `64999162` ran alternately on the slice 1/16000 (22 million rows, seed 39), with two workers of one thread, 40 sessions, 150 in flight, a ramp-up of 20 s and
+a window of 30 s. `64999162` has automatic views, with `scan_overhead_value_count` scaled to 8,000 and after 150 s of earlier traffic, and the worker stream. It precedes the new scheduler and kernels.
+The 32 cores were shared with compilers and tests, so **these runs show that the script works, and support no ratio**. No request failed.
+
+| | `6fb4b1f8` | `64999162` |
+|---|---|---|
+| Queries per second | 39.4, 45.9, 37.9 | 37.5, 84.0, 45.6 |
+| Short p50, s | 2.96, 2.76, 3.13 | 1.08, 0.69, 1.49 |
+| Short p99, s | 5.4, 4.6, 5.1 | 11.3, 1.9, 3.7 |
+| Long p99, s | 33, 20, 26 | 30, 59, 37 |
+| Valid window | No, yes, no | No, yes, no |
+| The machine's highest load average | 104, 117, 122 | 133, 74, 154 |
+
+In the run with a short p99 of 11.3 s, the slowest 1% took 12.1 s. Their last tasks spent 11.7 s in a worker's queue before they started, and 8 ms computing.
