@@ -26,6 +26,7 @@ std::string_view GetFirstLine(std::string_view text) { return text.substr(0, tex
             cause = std::format("a quote is {}; correct the file, or describe it with --delimiter or --skip-rows",
                                 defect.cause == kUnclosedQuote ? "not closed" : "misplaced");
             break;
+        case kAmbiguousComment:  // Not thrown, because `load` does not skip comments.
         case kFieldCount:
             cause = std::format(
                 "the row has {} fields, but the first row has {}; skip a title with --skip-rows, delete a footer, or "

@@ -19,7 +19,9 @@ TWO_COLUMNS = "id\tcity\n1\tLyon\n2\tPorto\n"
 def test_indented_comment_in_last_line(small_cluster, tmp_path, rows, options, indent):
     (tmp_path / "rows.tsv").write_text(f"{rows}{indent}# end\n")
     sql = f"FROM read_csv('{tmp_path}/rows.tsv'{options})"
-    expected_rows = connect_plain_duckdb().execute(LIMITS).execute(sql).fetchall()
+    # Without options, DuckDB can read each line as one column.
+    oracle_sql = sql if options else f"FROM read_csv('{tmp_path}/rows.tsv', comment = '#', delim = '\t')"
+    expected_rows = connect_plain_duckdb().execute(LIMITS).execute(oracle_sql).fetchall()
     assert len(expected_rows) >= 2
     assert small_cluster.connect().execute(LIMITS).execute(sql).fetchall() == expected_rows
 
@@ -65,7 +67,7 @@ def test_line_that_can_be_a_row_is_refused(small_cluster, tmp_path, row_count, l
     path = tmp_path / "rows.tsv"
     path.write_text("id\tcity\n# exported\n" + "1\tLyon\n" * row_count + "\t  #12\n\n2\tPorto\n", newline=line_end)
     connection = small_cluster.connect()
-    with pytest.raises(duckdb.InvalidInputException, match=f"'{path}', line {row_count + 3} .*comment = '#'"):
+    with pytest.raises(duckdb.InvalidInputException, match=f"'{path}', line {row_count + 3}: .*comment = '#'"):
         connection.execute(f"FROM '{path}'").fetchall()
     result = connection.execute(f"FROM read_csv('{path}', comment = '#')")
     assert result.fetchall() == [(1, "Lyon")] * row_count + [(2, "Porto")]
@@ -76,10 +78,11 @@ def test_complete_row_in_last_line_is_not_dropped(small_cluster, tmp_path):
     rows = f"{THREE_COLUMNS}# more\n" + "3\tGraz\t8\n" * 30_000  # The last line is not in DuckDB's sample.
     path.write_text(f"{rows}\t  #12\t9\n")
     connection = small_cluster.connect()
-    with pytest.raises(duckdb.InvalidInputException, match=r"line 30005 .*quote that value"):
-        connection.execute(f"FROM read_csv('{path}', sample_size = 20480)").fetchall()
-    with pytest.raises(duckdb.InvalidInputException):
-        connection.execute(f"FROM '{path}'").fetchall()
+    for options in ["", ", sample_size = 20480"]:
+        result = connection.execute(f"FROM read_csv('{path}'{options})").fetchall()
+        assert result[2:] == [(3, "Graz", 8)] * 30_000 + [(None, "  #12", 9)]
+    with pytest.raises(duckdb.InvalidInputException, match=r"line 30005 .*quote that value"):  # DuckDB's scanner.
+        connection.execute(f"FROM read_csv('{path}', sample_size = 20480, normalize_names = true)").fetchall()
     path.write_text(f'{rows}\t"  #12"\t9\n')
     assert connection.execute(f"FROM read_csv('{path}', quote = '\"')").fetchall()[-1] == (None, "  #12", 9)
 

@@ -112,6 +112,9 @@ std::vector<std::string> ChooseFieldNames(const DetectedLayout& detected, const 
         case kInvalidUtf8:
             cause = "the text is not valid UTF-8; pass its encoding, such as encoding = 'latin-1',";
             break;
+        case kAmbiguousComment:
+            cause = "the line can be a comment or a row; pass comment = '#' for comments, or comment = '' for rows,";
+            break;
     }
     ThrowCsvError(std::format("file '{}', line {}: {} to read_csv\nOriginal Line: {}", path, defect.line_number, cause,
                               defect.excerpt));
@@ -135,16 +138,29 @@ void RejectSummaryRow(const CsvTableFile& file, const DetectedLayout& detected) 
     }
 }
 
-/// Returns false if the file has comments among its rows.
-bool TryProfileFile(duckdb::ClientContext& context, const CsvCallOptions& options, CsvProfileOptions profile_options,
-                    CsvTableFile& file) {
-    const CsvLayoutOptions layout_options = BuildLayoutOptions(context, options.reader);
+/// Reads lines that start with '#' as rows, unless one of them is malformed. Throws CsvDefect.
+void ProfileRowsAndComments(const duckdb::CSVReaderOptions& options, const CsvProfileOptions& profile_options,
+                            ProfiledCsv& csv) {
+    try {
+        csv.profile = ProfileCsvFile(csv.source, csv.layout, profile_options);
+    } catch (const CsvDefect& defect) {
+        if (!options.auto_detect || options.dialect_options.state_machine_options.comment.IsSetByUser() ||
+            !TrimSpaces(defect.excerpt).starts_with('#')) {
+            throw;
+        }
+        csv.layout.skips_comments = true;
+        csv.profile = ProfileCsvFile(csv.source, csv.layout, profile_options);
+    }
+}
+
+void ProfileTableFile(duckdb::ClientContext& context, const CsvCallOptions& options, CsvProfileOptions profile_options,
+                      bool expects_no_header, CsvTableFile& file) {
+    CsvLayoutOptions layout_options = BuildLayoutOptions(context, options.reader);
+    layout_options.expects_no_header = expects_no_header;
     ProfiledCsv& csv = file.csv;
     std::string buffer;
     const CsvHead head = ReadCsvHead(csv.source, layout_options.skipped_row_count.value_or(0), buffer);
     const auto layouts = DetectCsvLayouts(head, layout_options, profile_options.notation);
-    const bool detects_comments =
-        options.reader.auto_detect && !options.reader.dialect_options.state_machine_options.comment.IsSetByUser();
     std::optional<CsvDefect> first_defect;
     for (const DetectedLayout& detected : layouts) {
         try {
@@ -154,17 +170,14 @@ bool TryProfileFile(duckdb::ClientContext& context, const CsvCallOptions& option
                 throw CsvDefect(CsvDefect::Cause::kInvalidUtf8, 1, head.text);  // UTF-16 without a byte-order mark.
             }
             csv.layout = detected.layout;
+            file.has_header = !detected.header.fields.empty();
             file.names = ChooseFieldNames(detected, options.reader);
             profile_options.column_names = options.reader.all_varchar && options.reader.sql_type_list.empty()
                                                ? std::vector<std::string>()
                                                : file.names;
-            csv.profile = ProfileCsvFile(csv.source, csv.layout, profile_options);
+            ProfileRowsAndComments(options.reader, profile_options, csv);
         } catch (const CsvDefect& defect) {
             first_defect = first_defect.value_or(defect);
-            if (detects_comments && TrimSpaces(first_defect->excerpt).starts_with('#') &&
-                first_defect->cause != CsvDefect::Cause::kInvalidUtf8) {
-                return false;
-            }
             if (defect.cause == CsvDefect::Cause::kInvalidUtf8) {
                 break;
             }
@@ -173,7 +186,7 @@ bool TryProfileFile(duckdb::ClientContext& context, const CsvCallOptions& option
         if (!options.keeps_summary_rows && !options.reader.all_varchar && !options.reader.columns_set) {
             RejectSummaryRow(file, detected);
         }
-        return true;
+        return;
     }
     ThrowQueryDefect(csv.source.GetPath(), first_defect.value(), layouts.front().layout.column_count);
 }
@@ -369,18 +382,22 @@ duckdb::unique_ptr<CsvTable> TryReadCsvTable(duckdb::ClientContext& context, con
                                           .spool = std::make_shared<CsvSpool>(),
                                           .is_interrupted = &context.interrupted};
     const size_t thread_count = context.db->NumberOfThreads();
-    std::atomic<bool> has_comments = false;
+    const CsvProfileOptions profile_options{.notation = table->notation,
+                                            .thread_count = ((thread_count - 1) / files.size()) + 1};
     RunParallelLoop(files.size(), thread_count, [&](size_t index) {
         auto& file = table->files[index] = std::make_unique<CsvTableFile>(ProfiledCsv{
             .source = CsvSource(duckdb::FileSystem::GetFileSystem(context), files[index].path, source_options)});
-        const CsvProfileOptions profile_options{.notation = table->notation,
-                                                .thread_count = ((thread_count - 1) / files.size()) + 1};
-        if (!TryProfileFile(context, options, profile_options, *file)) {
-            has_comments = true;
-        }
+        ProfileTableFile(context, options, profile_options, false, *file);
     });
-    if (has_comments) {
-        return nullptr;
+    // A file with only text and NULLs seems to have a header, even if the other files have none.
+    if (!options.files.union_by_name && std::ranges::any_of(table->files, [](const auto& file) {
+            return !file->has_header && file->csv.profile.row_count > 0;
+        })) {
+        RunParallelLoop(files.size(), thread_count, [&](size_t index) {
+            if (table->files[index]->has_header) {
+                ProfileTableFile(context, options, profile_options, true, *table->files[index]);
+            }
+        });
     }
     CollectNames(options, *table);
     ChooseColumnTypes(options, *table);

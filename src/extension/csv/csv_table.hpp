@@ -29,6 +29,7 @@ struct CsvFileColumn {
 struct CsvTableFile {
     ProfiledCsv csv;
     std::vector<std::string> names;  ///< Of its fields.
+    bool has_header = false;
     std::vector<CsvFileColumn> columns;
 };
 
@@ -49,7 +50,7 @@ struct CsvTable final : duckdb::TableFunctionData {
     duckdb::MultiFileReaderBindData file_columns;
 };
 
-/// Returns nullptr if only DuckDB's scanner has an option of the call, or if a file has comments among its rows.
+/// Returns nullptr if only DuckDB's scanner has an option of the call.
 /// Throws duckdb::Exception.
 duckdb::unique_ptr<CsvTable> TryReadCsvTable(duckdb::ClientContext& context, const duckdb::Value& paths,
                                              CsvCallOptions options);

@@ -25,7 +25,7 @@ constexpr auto kDirectorySetting = "splitplan_file_cache_directory";
 constexpr auto kCapacitySetting = "splitplan_file_cache_bytes";
 constexpr uint64_t kDefaultCapacityBytes = 8ULL << 30;
 /// Increases when a file can give other rows than before, so that no earlier entry or upload of it is used.
-constexpr int kReaderRevision = 8;
+constexpr int kReaderRevision = 9;
 
 /// With these options, the rows depend on the selected columns, the virtual columns differ, or the scan writes tables.
 bool IsUncacheableOption(const duckdb::named_parameter_map_t::value_type& option) {

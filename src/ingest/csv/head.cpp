@@ -7,6 +7,22 @@
 #include <utility>
 
 namespace splitplan {
+namespace {
+
+/// Counts the line ends that are not between double quotes.
+uint64_t CountUnquotedLines(std::string_view text) {
+    uint64_t line_count = 0;
+    bool is_quoted = false;
+    char previous = '\0';
+    for (const char character : text) {
+        is_quoted ^= character == '"';
+        line_count += !is_quoted && (character == '\r' || (character == '\n' && previous != '\r')) ? 1 : 0;
+        previous = character;
+    }
+    return line_count;
+}
+
+}  // namespace
 
 CsvHead ReadCsvHead(const CsvSource& source, uint64_t skipped_line_count, std::string& buffer) {
     constexpr uint64_t kMinBytes = 32 << 10;
@@ -15,9 +31,8 @@ CsvHead ReadCsvHead(const CsvSource& source, uint64_t skipped_line_count, std::s
     const uint64_t line_count = kMaxHeadRowCount + std::min(skipped_line_count, source.GetSize());
     for (uint64_t byte_count = kMinBytes;; byte_count *= 4) {
         const std::string_view text = source.ReadText(0, byte_count, buffer);
-        const uint64_t found_count = std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r'));
         const bool is_complete = text.size() == source.GetSize();
-        if (is_complete || found_count > line_count ||
+        if (is_complete || CountUnquotedLines(text) > line_count ||
             byte_count > (2 * kMaxCsvRowBytes) + (line_count * kMaxBytesPerLine)) {
             const size_t offset = text.starts_with(kMark) ? kMark.size() : 0;
             return {.text = text.substr(offset), .offset = offset, .is_complete = is_complete};

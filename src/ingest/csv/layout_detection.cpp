@@ -13,12 +13,20 @@ namespace {
 constexpr size_t kMaxTitleRowCount = 100;
 constexpr std::array<std::string_view, 4> kUsualDelimiters = {",", "|", ";", "\t"};
 
+bool IsNullField(const HeadRow::Field& field, const CsvNotation& notation) {
+    return std::ranges::find(notation.null_texts, field.text) != notation.null_texts.end();
+}
+
 uint32_t ProfileHeadColumn(std::span<const HeadRow> rows, size_t column_index, const CsvNotation& notation) {
+    constexpr size_t kMaxValueCount = 32;
     ColumnProfile profile;
-    for (const HeadRow& row : rows) {
-        if (column_index < row.fields.size() && (profile.GetKinds() & kOtherText) == 0 &&
-            std::ranges::find(notation.null_texts, row.fields[column_index].text) == notation.null_texts.end()) {
+    for (size_t value_count = 0; const HeadRow& row : rows) {
+        if (value_count == kMaxValueCount || (profile.GetKinds() & kOtherText) != 0) {
+            break;
+        }
+        if (column_index < row.fields.size() && !IsNullField(row.fields[column_index], notation)) {
             profile.AddValue(row.fields[column_index].text, 0, notation, "");
+            ++value_count;
         }
     }
     return profile.GetKinds() & ~(kBlankValue | kMissingMarker);
@@ -38,13 +46,19 @@ uint32_t FindKindGroup(uint32_t kinds) {
 struct HeaderEvidence {
     size_t name_count = 0;
     size_t value_count = 0;
+    size_t null_count = 0;
 };
+
+/// pandas and R give no name to their first column, which numbers the rows.
+bool HasUnnamedIndex(std::span<const HeadRow> rows) {
+    return rows.size() > 1 && rows[0].CountUsedFields() == rows[0].fields.size() &&
+           (rows[0].fields[0].is_quoted || rows[1].fields[0].text == "0");
+}
 
 HeaderEvidence CollectHeaderEvidence(std::span<const HeadRow> rows, const CsvLayoutOptions& options,
                                      const CsvNotation& notation) {
-    constexpr size_t kMaxComparedRowCount = 32;
     HeaderEvidence evidence;
-    const auto other_rows = rows.size() == 1 ? rows : rows.subspan(1, std::min(rows.size() - 1, kMaxComparedRowCount));
+    const auto other_rows = rows.size() == 1 ? rows : rows.subspan(1);
     for (size_t index = 0; index < rows[0].fields.size(); ++index) {
         const uint32_t kinds = ProfileHeadColumn(rows.first(1), index, notation);
         const uint32_t group = FindKindGroup(ProfileHeadColumn(other_rows, index, notation));
@@ -55,17 +69,43 @@ HeaderEvidence CollectHeaderEvidence(std::span<const HeadRow> rows, const CsvLay
         if (kinds != 0 && !is_value.value_or(false) && index < options.column_names.size()) {
             is_value = options.test_cast(index, rows[0].fields[index].text);
         }
+        if (IsNullField(rows[0].fields[index], notation)) {
+            const bool is_typed = index < options.column_names.size()
+                                      ? options.test_cast(index, "").has_value()
+                                      : group != 0 && (index > 0 || !HasUnnamedIndex(rows));
+            evidence.null_count += is_typed ? 1 : 0;
+        }
         evidence.value_count += is_value.value_or(false) ? 1 : 0;
         evidence.name_count += is_value.value_or(true) ? 0 : 1;
     }
     return evidence;
 }
 
+size_t CountQuotedLines(const HeadRow& row) {
+    size_t line_count = 0;
+    for (const HeadRow::Field& field : row.fields) {
+        line_count += std::max(std::ranges::count(field.text, '\n'), std::ranges::count(field.text, '\r'));
+    }
+    return line_count;
+}
+
+/// Returns true if each of `rows` has another delimiter within an unquoted field that is not a number. Commas split
+/// `1;1,5;2,5` as evenly as semicolons do.
+bool HasUnusedDelimiter(std::span<const HeadRow> rows) {
+    return std::ranges::all_of(rows, [](const HeadRow& row) {
+        return std::ranges::any_of(row.fields, [](const HeadRow::Field& field) {
+            uint32_t date_formats = 0;
+            return !field.is_quoted && TrimSpaces(field.text).find_first_of(",;|\t") != std::string_view::npos &&
+                   (ClassifyValue(field.text, {}, date_formats) & kNumberKinds) == 0;
+        });
+    });
+}
+
 struct LayoutCandidate {
     CsvSyntax syntax;
     std::vector<HeadRow> rows;  ///< Without the title.
     size_t column_count = 0;
-    size_t matching_row_count = 0;
+    size_t matching_line_count = 0;  ///< Of the rows that have `column_count` fields.
 };
 
 class LayoutDetector {
@@ -86,11 +126,14 @@ public:
         if (!options_.column_names.empty()) {
             candidate.column_count = options_.column_names.size();
         }
-        candidate.matching_row_count = std::ranges::count_if(rows, [&](const HeadRow& row) {
-            const size_t min_field_count = options_.pads_short_rows ? 2 : candidate.column_count;
-            return !row.has_defect && candidate.column_count > 1 && row.fields.size() >= min_field_count &&
-                   row.CountUsedFields() <= candidate.column_count;
-        });
+        const size_t min_field_count = options_.pads_short_rows ? 2 : candidate.column_count;
+        for (const HeadRow& row : rows) {
+            if (!row.has_defect && candidate.column_count > 1 && row.fields.size() >= min_field_count &&
+                row.CountUsedFields() <= candidate.column_count) {
+                // Another delimiter can split each line of a quoted field. Apostrophes can join rows by chance.
+                candidate.matching_line_count += 1 + (syntax.quote == '"' ? CountQuotedLines(row) : 0);
+            }
+        }
         return candidate;
     }
 
@@ -100,6 +143,7 @@ public:
                                          .pads_short_rows = options_.pads_short_rows,
                                          .rejects_quoted_fields = candidate.syntax.quote == '\0' && !options_.quote}};
         CsvLayout& layout = result.layout;
+        layout.skips_empty_lines = std::ranges::none_of(notation_.null_texts, &std::string::empty);
         CsvHead data = SkipStatedRows(candidate.syntax);
         if (!candidate.rows.empty()) {
             const bool has_header = HasHeader(candidate.rows);
@@ -140,7 +184,10 @@ private:
             return true;
         }
         const HeaderEvidence evidence = CollectHeaderEvidence(rows, options_, notation_);
-        return evidence.name_count > 0 || evidence.value_count == 0;
+        if (options_.expects_no_header) {
+            return evidence.name_count > 0 && evidence.value_count == 0;
+        }
+        return evidence.name_count > 0 || evidence.value_count + evidence.null_count == 0;
     }
 
     [[nodiscard]] bool StartsWithUnitRow(std::span<const HeadRow> rows) const {
@@ -161,7 +208,7 @@ private:
     [[nodiscard]] size_t CountTitleRows(std::span<const HeadRow> rows) const {
         std::map<size_t, size_t> row_counts;
         for (const HeadRow& row : rows) {
-            ++row_counts[row.fields.size()];
+            row_counts[row.fields.size()] += row.fields[0].text.starts_with("# ") ? 0 : 1;  // Omits comments.
         }
         if (rows.empty() || options_.pads_short_rows) {
             return 0;
@@ -284,8 +331,10 @@ std::vector<DetectedLayout> DetectCsvLayouts(CsvHead head, const CsvLayoutOption
         const bool has_quoted_field = std::ranges::any_of(candidate.rows, [](const HeadRow& row) {
             return std::ranges::any_of(row.fields, &HeadRow::Field::is_quoted);
         });
-        return std::tuple(candidate.syntax.quote != '\0', candidate.matching_row_count,
-                          has_quoted_field && candidate.column_count > 1, candidate.column_count);
+        return std::tuple(candidate.syntax.quote != '\0', candidate.matching_line_count,
+                          has_quoted_field && candidate.column_count > 1,
+                          candidate.matching_line_count > 0 && !HasUnusedDelimiter(candidate.rows),
+                          candidate.column_count);
     };
     std::ranges::stable_sort(candidates, std::greater(), get_rank);
     std::vector<DetectedLayout> layouts;

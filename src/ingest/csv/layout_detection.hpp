@@ -14,6 +14,7 @@ struct CsvLayoutOptions {
     std::optional<char> escape;
     std::optional<uint64_t> skipped_row_count;
     std::optional<bool> has_header;
+    bool expects_no_header = false;  ///< Another file has none, so only an evident header is detected.
     bool pads_short_rows = false;
     std::vector<std::string> column_names;  ///< If not empty, the file has exactly these columns.
     /// With `column_names`: whether a column's type accepts a text, or nullopt for a type that accepts any.

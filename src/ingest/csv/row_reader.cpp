@@ -1,5 +1,6 @@
 #include "ingest/csv/row_reader.hpp"
 
+#include <absl/strings/match.h>
 #include <duckdb/common/vector_size.hpp>
 
 #include <algorithm>
@@ -14,6 +15,24 @@ CsvRowReader::CsvRowReader(const CsvLayout& layout, std::string_view text, size_
       end_offset_(std::min(end_offset, text.size())),
       tokenizer_(layout.syntax, text, is_complete, line_number) {}
 
+bool CsvRowReader::IsComment(std::string_view line, uint64_t line_number, size_t field_count) const {
+    const std::string_view text = TrimSpaces(line.substr(0, line.find_first_of("\r\n")));
+    if (!text.starts_with('#')) {
+        return false;
+    }
+    const bool has_all_fields = field_count == layout_.column_count;
+    const bool has_delimiter = absl::StrContains(text, layout_.syntax.delimiter);
+    const bool has_space = text.size() == 1 || text[1] == ' ';
+    if (has_all_fields && has_delimiter && !line.starts_with('#')) {
+        return false;  // A padded value.
+    }
+    const bool is_comment = has_all_fields ? has_space && !has_delimiter : has_space || !has_delimiter;
+    if (!is_comment || tokenizer_.GetLineNumber() != line_number + 1) {
+        throw CsvDefect(CsvDefect::Cause::kAmbiguousComment, line_number, line);
+    }
+    return true;
+}
+
 bool CsvRowReader::ReadBatch() {
     const auto is_blank = [](const CsvField& field) { return TrimSpaces(field.GetText()).empty(); };
     const auto has_quotes = [](const CsvField& field) {
@@ -27,6 +46,11 @@ bool CsvRowReader::ReadBatch() {
         const size_t first_index = fields_.size();
         tokenizer_.ReadRow(fields_);
         const auto row = std::span(fields_).subspan(first_index);
+        if ((layout_.skips_comments && IsComment(text_.substr(row_offset), line_number, row.size())) ||
+            (layout_.skips_empty_lines && (text_[row_offset] == '\n' || text_[row_offset] == '\r'))) {
+            fields_.resize(first_index);
+            continue;
+        }
         if (layout_.rejects_quoted_fields && std::ranges::any_of(row, has_quotes)) {
             throw CsvDefect(CsvDefect::Cause::kMisplacedQuote, line_number, text_.substr(row_offset));
         }

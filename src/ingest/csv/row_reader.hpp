@@ -12,7 +12,9 @@ struct CsvLayout {
     bool pads_short_rows = false;
     /// For a detected syntax without quotes: a field within double quotes contradicts it.
     bool rejects_quoted_fields = false;
-    uint64_t data_offset = 0;  ///< Of the first row after the title and the header.
+    bool skips_comments = false;     ///< Lines that start with '#', unless they can be rows.
+    bool skips_empty_lines = false;  ///< Also if there is only one column.
+    uint64_t data_offset = 0;        ///< Of the first row after the title and the header.
     uint64_t data_line_number = 1;
 
     bool operator==(const CsvLayout&) const = default;
@@ -36,6 +38,9 @@ public:
     [[nodiscard]] const CsvTokenizer& GetTokenizer() const { return tokenizer_; }
 
 private:
+    /// `line` starts with the row that was read last. Throws CsvDefect if it can be both a comment and a row.
+    [[nodiscard]] bool IsComment(std::string_view line, uint64_t line_number, size_t field_count) const;
+
     const CsvLayout& layout_;
     std::string_view text_;
     size_t end_offset_;

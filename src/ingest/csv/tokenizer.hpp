@@ -31,7 +31,14 @@ struct CsvField {
 
 /// A row that cannot be read. The caller words the error, because `load` and queries have different options.
 struct CsvDefect : std::exception {
-    enum class Cause : uint8_t { kRowTooLong, kUnclosedQuote, kMisplacedQuote, kFieldCount, kInvalidUtf8 };
+    enum class Cause : uint8_t {
+        kRowTooLong,
+        kUnclosedQuote,
+        kMisplacedQuote,
+        kFieldCount,
+        kInvalidUtf8,
+        kAmbiguousComment
+    };
 
     /// `text` starts with the row.
     CsvDefect(Cause defect_cause, uint64_t row_line_number, std::string_view text, size_t row_field_count = 0);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <duckdb/common/types/time.hpp>
 
@@ -99,6 +100,12 @@ uint32_t ClassifyLocalizedNumber(std::string_view text) {
     }
     const std::string_view number = text;
     text.remove_prefix(first_digit_count);
+    // 1,20,000 in Indian notation.
+    for (std::string_view rest = text;
+         first_digit_count <= 2 && absl::ConsumePrefix(&rest, ",") && CountLeadingDigits(rest) == 2;) {
+        rest.remove_prefix(2);
+        text = rest.starts_with(',') && CountLeadingDigits(rest.substr(1)) == 3 ? rest : text;
+    }
     for (std::string_view rest = text;
          first_digit_count <= 3 && ConsumeAnyPrefix(rest, {",", ".", " ", "'", "’", "\u00a0", "\u202f"}) &&
          CountLeadingDigits(rest) == 3;
@@ -187,6 +194,46 @@ std::string GetDateShape(std::string_view text) {
     return shape;
 }
 
+/// Returns true if `word` is the name of a month in a western European language, or at least three of its letters.
+bool IsMonthName(std::string_view word) {
+    constexpr std::string_view kNames =
+        " january february march april may june july august september october november december"
+        " januar jänner februar märz mrz mai juni juli oktober dezember janvier février mars avril juin juillet août"
+        " septembre octobre novembre décembre enero febrero marzo abril mayo junio julio agosto septiembre octubre"
+        " noviembre diciembre gennaio febbraio aprile maggio giugno luglio settembre ottobre dicembre januari februari"
+        " maart mrt mei augustus janeiro fevereiro março maio junho julho setembro outubro novembro dezembro";
+    return word.size() >= 3 && absl::StrContains(kNames, " " + absl::AsciiStrToLower(word));
+}
+
+/// Returns true if `text` is a day, a month and a year of four digits in any order, before any time of day.
+bool HasDateParts(std::string_view text) {
+    constexpr int kMaxDay = 31;
+    if (const size_t colon = text.find(':'); colon != std::string_view::npos) {
+        text = text.substr(0, text.find_last_of(" T", colon));
+    }
+    std::string parts;  // 'y' for a year, 'm' for the name of a month, 'n' for a day or the number of a month.
+    for (std::string_view part : absl::StrSplit(text, absl::ByAnyChar(" ,./-"), absl::SkipEmpty())) {
+        const size_t digit_count = CountLeadingDigits(part);
+        int number = 0;
+        std::from_chars(part.begin(), part.end(), number);
+        if (digit_count == 4 && part.size() == 4 && (part.starts_with("19") || part.starts_with("20"))) {
+            parts += 'y';
+        } else if (digit_count > 0 && digit_count <= 2 && number <= kMaxDay &&
+                   EqualsAny(part.substr(digit_count), {"", "st", "nd", "rd", "th", "er"})) {
+            parts += 'n';
+        } else if (IsMonthName(part)) {
+            parts += 'm';
+        } else if (part != "de" && !(parts.empty() &&
+                                     EqualsAny(part.substr(0, 3), {"mon", "tue", "wed", "thu", "fri", "sat", "sun"}))) {
+            return false;
+        }
+    }
+    // Versions such as 2026.1.0 are not dates.
+    return parts == "nmy" || parts == "mny" || parts == "ymn" ||
+           (parts == "nny" && text.find_first_of("./-") != std::string_view::npos) ||
+           (parts == "ynn" && !absl::StrContains(text, '.'));
+}
+
 bool HasDateShape(std::string_view text) {
     const std::string shape = GetDateShape(text);
     const bool has_time = text.find(':') != std::string_view::npos;
@@ -199,7 +246,9 @@ bool HasDateShape(std::string_view text) {
                           ((date == "99/99/9999" || date == "99.99.9999" || date == "99-99-9999") &&
                            (text.substr(6, 2) == "19" || text.substr(6, 2) == "20"));
     // A timestamp with a zone abbreviation stays text.
-    return (has_year && !absl::ascii_isalpha(text.back())) || text.starts_with("0000-00-00");
+    return (has_year && !absl::ascii_isalpha(text.back())) || text.starts_with("0000-00-00") ||
+           (HasDateParts(text) && (!has_time || !absl::ascii_isalpha(text.back()) ||
+                                   absl::EndsWithIgnoreCase(text, "AM") || absl::EndsWithIgnoreCase(text, "PM")));
 }
 
 uint32_t ClassifyFormattedDate(std::string_view text, uint32_t& date_formats) {
