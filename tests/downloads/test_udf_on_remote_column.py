@@ -127,3 +127,10 @@ def test_disabled_pass_downloads_the_rows(connection, oracle):
         connection.execute(GROUPED_SQL).fetchall()
     check_result(connection.execute("SET splitplan_max_download_bytes = 1e9"), oracle, GROUPED_SQL)
     assert get_last_query(connection)["rows_downloaded"] == ROW_COUNT
+
+
+@pytest.mark.xfail(reason="udf_join_does_not_reduce_other_calls", strict=True, raises=AssertionError)
+def test_join_on_one_call_reduces_arguments_of_another(connection, oracle):
+    rows = "SELECT clean(depot) AS depot, clean(note) AS note FROM wh.orders WHERE id < 20000"
+    check_result(connection, oracle, f"SELECT max(note) FROM ({rows}) JOIN depots ON depot = name || 'x'")
+    assert get_last_query(connection)["rows_downloaded"] < 1000

@@ -29,7 +29,7 @@ from fuzzer.schema import generate_tables
 from fuzzer.star_queries import StarQueryGenerator
 from harness.cluster import connect_plain_duckdb, connect_warehouse, quote_literal, run_cluster
 from harness.proxy import CountingProxy
-from harness.results import DOWNLOAD_ALLOWANCE_BYTES, compute_download_bound
+from harness.results import DOWNLOAD_ALLOWANCE_BYTES, compute_download_bound, get_type_width
 
 CLUSTER_TIMEOUT_SECONDS = 120
 RESULT_CACHE_COUNTS_SQL = "SELECT sum(result_cache_hit_count), sum(result_cache_miss_count) FROM splitplan_last_query()"
@@ -88,20 +88,28 @@ class FuzzDatabase:
             local_sql += f"CREATE TABLE {table.name} AS FROM {source}; CREATE VIEW {table.name}_file AS FROM {source};"
             remote_sql += f"CREATE TABLE wh.{table.name} AS FROM {self.get_file_literal(table, '*')};"
         self.client = connect_warehouse(self.proxy.endpoint, self.cluster.token, uses_result_cache=True, threads=2)
-        self.client.create_function("compute_score", compute_score, ["VARCHAR"], "BIGINT").execute(local_sql)
-        self.client.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
+        self.udf_argument_sizes = []
+        self.client.create_function(
+            "compute_score", lambda digest: compute_score(self.record_udf_argument(digest)), ["VARCHAR"], "BIGINT"
+        ).execute(local_sql)
+        self.client.create_function("copy_text", self.record_udf_argument, ["VARCHAR"], "VARCHAR")
         self.oracles = Oracles(local_sql + remote_sql + UDF_MACROS_SQL, self.directory)
         self.exit_stack.callback(self.oracles.close)
 
     def close(self):
         self.exit_stack.close()
 
+    def record_udf_argument(self, text):
+        self.udf_argument_sizes.append(get_type_width("VARCHAR") + len(text.encode()))
+        return text
+
     def check_download_bound(self, query, actual):
         bytes_downloaded = self.proxy.bytes_downloaded
-        # The size of the arguments of copy_text is unknown.
-        if bytes_downloaded <= DOWNLOAD_ALLOWANCE_BYTES or "copy_text" in query.sql:
+        if bytes_downloaded <= DOWNLOAD_ALLOWANCE_BYTES:
             return
         bound = compute_download_bound(actual)
+        if "copy_text" in query.sql:  # No SQL selects its arguments, so the calls are measured.
+            bound += 2 * sum(self.udf_argument_sizes)
         if query.udf_input_sql:
             udf_input = self.oracles.same_version.fetch_result(query.udf_input_sql)
             assert udf_input, f"plain DuckDB failed on udf_input_sql={query.udf_input_sql}"
@@ -123,6 +131,7 @@ class FuzzDatabase:
             if query.view_sql:
                 self.client.execute(f"CREATE OR REPLACE VIEW scored AS {query.view_sql}")
             self.proxy.reset_counters()
+            self.udf_argument_sizes.clear()
             actual = fetch_with_timeout(self.client, query.sql, CLUSTER_TIMEOUT_SECONDS)
         except duckdb.Error as error:
             if expected or re.search("INTERNAL|FATAL|WORKERS_CRASHED|retryable|INTERRUPT", str(error)):
