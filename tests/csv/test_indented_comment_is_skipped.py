@@ -19,8 +19,9 @@ TWO_COLUMNS = "id\tcity\n1\tLyon\n2\tPorto\n"
 def test_indented_comment_in_last_line(small_cluster, tmp_path, rows, options, indent):
     (tmp_path / "rows.tsv").write_text(f"{rows}{indent}# end\n")
     sql = f"FROM read_csv('{tmp_path}/rows.tsv'{options})"
-    # Without options, DuckDB can read each line as one column.
-    oracle_sql = sql if options else f"FROM read_csv('{tmp_path}/rows.tsv', comment = '#', delim = '\t')"
+    # DuckDB can read each line as one column. Only its own scanner, which the option selects, must do the same.
+    (tmp_path / "clean.tsv").write_text(rows)
+    oracle_sql = sql if options else f"FROM '{tmp_path}/clean.tsv'"
     expected_rows = connect_plain_duckdb().execute(LIMITS).execute(oracle_sql).fetchall()
     assert len(expected_rows) >= 2
     assert small_cluster.connect().execute(LIMITS).execute(sql).fetchall() == expected_rows
