@@ -23,6 +23,25 @@ std::shared_ptr<const EncodedColumn> EncodeMarkValues() {
     return std::make_shared<EncodedColumn>(values.GetType(), encoder.BuildImage());
 }
 
+/// Returns true if the CodeArrays of all other columns of `dimension` are small, or take at most one code per value.
+/// With sparse keys they would far exceed the memory that was reserved for the relation.
+bool FitsCodeArrays(const InputRelation& dimension, uint32_t key_column) {
+    constexpr uint64_t kSmallArrayBytes = 4 << 20;
+    const EncodedColumn& keys = *dimension.GetColumn(key_column);
+    if (!CodeArray::SupportsKeys(keys)) {
+        return false;
+    }
+    const size_t column_count = dimension.GetTypes().size();
+    uint64_t bytes_per_key = 0;
+    for (uint32_t index = 0; index < column_count; ++index) {
+        if (index != key_column) {
+            bytes_per_key += dimension.GetColumn(index)->GetFrame().null_code <= UINT8_MAX ? 1 : sizeof(uint32_t);
+        }
+    }
+    return bytes_per_key * GetColumnRange(keys).GetWidth() <=
+           std::max(kSmallArrayBytes, sizeof(uint32_t) * column_count * dimension.GetRowCount());
+}
+
 /// A join with duplicate keys, in which one batch of the child can yield any number of batches.
 class ExpandingJoin final : public ScanStep {
 public:
@@ -200,7 +219,7 @@ size_t JoinProbe::AddMatchingJoin(const KeyRows* key_rows, bool keeps_unmatched_
     }
     std::function<bool()> keeps_all_rows;
     if (dimension_ != nullptr && index_.HasIntegerKeys() && pipeline_.IsScannedColumn(key_slots_[0]) &&
-        CodeArray::SupportsKeys(*dimension_->GetColumn(dimension_key_column_))) {
+        FitsCodeArrays(*dimension_, dimension_key_column_)) {
         pipeline_.GetSelector().AddDimensionLookup({.source_index = source_index,
                                                     .key_slot = key_slots_[0],
                                                     .input = dimension_,
