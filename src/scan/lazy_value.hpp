@@ -58,7 +58,9 @@ private:
             return;
         }
         if (builder_->query_id == scheduler.query_id) {
-            build_finished_.wait(lock);
+            // The caller can be evicted or cancelled without the builder.
+            constexpr std::chrono::milliseconds kStopPollInterval{50};
+            build_finished_.wait_for(lock, kStopPollInterval);
         } else {
             builder_->promote_task();
             build_finished_.wait_for(lock, scheduler.time_slice);

@@ -16,6 +16,9 @@ using std::chrono::steady_clock;
 
 namespace {
 
+/// A task that reads from a paused peer or stores a segment exits only afterwards, so another is then evicted too.
+constexpr std::chrono::milliseconds kEvictionTimeout{200};
+
 /// Unlike elapsed time, it omits the time in which the kernel or the hypervisor ran something else.
 std::chrono::nanoseconds GetCpuTime(std::jthread& thread) {
     clockid_t clock_id{};
@@ -217,7 +220,9 @@ void CpuScheduler::RunThread(Thread& thread) {
         ReleaseSlot(task);
         thread.started_task = nullptr;
         task.thread_ = nullptr;
-        is_evicting_ &= !std::exchange(task.is_evicted_, false);
+        if (std::exchange(task.is_evicted_, false)) {
+            next_eviction_time_ = {};
+        }
         if (std::exchange(task.should_restart_, false)) {
             run_queue_.RestartTask(*task.group_, task);
             QueuePromotedTasks();  // The call can have been cancelled since TryRestart.
@@ -278,8 +283,8 @@ void CpuScheduler::StartTask(ScheduledTask& task) {
 }
 
 void CpuScheduler::EvictTask() {
-    const auto min_class = is_evicting_ ? std::nullopt : run_queue_.FindMinClassToEvict();
-    if (!min_class) {
+    const auto min_class = run_queue_.FindMinClassToEvict();
+    if (!min_class || steady_clock::now() < next_eviction_time_) {
         return;
     }
     ScheduledTask* victim = nullptr;
@@ -299,7 +304,7 @@ void CpuScheduler::EvictTask() {
     RecordEvictedCpuTime("started_tasks", victim->service_);
     victim->is_evicted_ = true;
     victim->run_stop_source_.request_stop();
-    is_evicting_ = true;
+    next_eviction_time_ = steady_clock::now() + kEvictionTimeout;
     QueuePromotedTasks();
 }
 

@@ -134,10 +134,10 @@ private:
     std::list<ScheduledTask> tasks_;
     std::deque<ScheduledTask*> promoted_tasks_;  ///< They run before those of `run_queue_`.
     uint32_t free_slot_count_;
-    bool is_evicting_ = false;  ///< An evicted task has not exited yet.
     bool is_stopping_ = false;
     std::chrono::steady_clock::time_point next_thread_creation_time_;  ///< Delayed after a failure.
     std::chrono::steady_clock::time_point last_idle_time_;             ///< When a slot last had no task to run.
+    std::chrono::steady_clock::time_point next_eviction_time_;  ///< Delayed while an evicted task has not exited.
     bool has_idle_slot_ = true;
     std::vector<Thread*> idle_threads_;
     std::list<Thread> threads_;

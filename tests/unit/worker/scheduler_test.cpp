@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <future>
 #include <latch>
 
 #include "base/thread.hpp"
@@ -84,6 +85,61 @@ TEST(CpuSchedulerTest, BuilderInheritsPriorityOfWaitingQuery) {
     build_started.wait();
     scheduler.SubmitTasks("bob", "other", {saturate_worker}, {}, {.start_time = 1h});
     scheduler.SubmitTasks("alice", "short", {await_value}, {});
+}
+
+TEST(CpuSchedulerTest, EvictsTaskThatAwaitsBuilderOfItsOwnQuery) {
+    std::promise<void> short_task_finished;
+    LazyValue<int> shared_value;
+    const auto build_value = [&] {
+        EXPECT_EQ(short_task_finished.get_future().wait_for(30s), std::future_status::ready);
+        return std::make_unique<int>(7);
+    };
+    const auto get_value = [&](ScheduledTask& task) {
+        const auto check_cancellation = [&] {
+            if (task.GetStopToken().stop_requested()) {
+                throw Error(ErrorCode::kCancelled, "the task was evicted");
+            }
+        };
+        const BuildScheduler scheduler{.yield_cpu = check_cancellation,
+                                       .run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &task),
+                                       .query_id = "long"};
+        try {
+            EXPECT_EQ(shared_value.GetValue(scheduler, build_value), 7);
+        } catch (const Error&) {
+            EXPECT_TRUE(task.TryRestart());
+        }
+    };
+    CpuScheduler scheduler({.slot_count = 2, .max_started_task_count = 2});
+    scheduler.SubmitTasks("alice", "long", TaskFunctions(2, get_value), {}, {.attained_service = 1h});
+    scheduler.SubmitTasks("bob", "short", {[&](ScheduledTask&) { short_task_finished.set_value(); }}, {});
+}
+
+TEST(CpuSchedulerTest, EvictsAnotherTaskIfTheFirstCannotExit) {
+    std::latch both_blocked(2);
+    std::atomic<int> evicted_count = 0;
+    std::atomic<bool> has_short_task_run = false;
+    const auto exit_unless_evicted_first = [&](ScheduledTask& task) {
+        task.RunBlocking([&] {
+            both_blocked.count_down();
+            while (!task.GetStopToken().stop_requested() && !has_short_task_run) {
+                std::this_thread::sleep_for(1ms);
+            }
+            if (evicted_count++ == 0) {
+                has_short_task_run.wait(false);
+            }
+        });
+    };
+    CpuScheduler scheduler({.slot_count = 2, .max_started_task_count = 2});
+    scheduler.SubmitTasks("alice", "long", TaskFunctions(2, exit_unless_evicted_first), {}, {.attained_service = 1h});
+    both_blocked.wait();
+    scheduler.SubmitTasks("bob", "short", {[&](ScheduledTask&) { has_short_task_run = true; }}, {});
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
+    while (!has_short_task_run && std::chrono::steady_clock::now() < deadline) {
+        scheduler.ReclaimStalledSlots();
+        std::this_thread::sleep_for(5ms);
+    }
+    EXPECT_TRUE(has_short_task_run.exchange(true));
+    has_short_task_run.notify_all();
 }
 
 TEST(CpuSchedulerTest, ReclaimsSlotOfTaskThatDoesNotYield) {
