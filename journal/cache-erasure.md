@@ -12,3 +12,5 @@ After a correction, `compact` and `gc`, the erased values stayed in cached colum
 A cache key was the sum of a segment's hash and a column's, so it did not identify the segment. Its first 40 bits now do. With 250,000 live
 segments, a deleted one has the tag of a live one with a probability of 2e-7, and then stays until that one is deleted. The other 88 bits
 still resist a chosen collision of column types. The load of the listings on a store with 250,000 segments is not measured.
+
+A listing cannot be cancelled, so during an outage of the store an idle worker took 30 s to exit after SIGTERM.
