@@ -5,7 +5,8 @@ import json
 import pytest
 
 from harness.cluster import connect_plain_duckdb, get_last_query, run_cluster
-from harness.configuration import write_settings
+from harness.cluster_faults import restart_with_environment
+from harness.configuration import TWO_WORKER_OPTIONS, write_settings
 from harness.results import assert_results_equal, fetch_result
 from harness.tables import generate_table_name
 
@@ -93,3 +94,11 @@ def test_rewritten_segment_leaves_the_others_covered(sales):
     """All rows of the segment count as deleted, including its extremes, and the remaining ones as new."""
     sales.delete_rows("day = DATE '2026-02-01' AND id BETWEEN 100 AND 50000")
     assert sales.check_answers(max_uncovered_row_count=ROW_COUNT // 25) == {"weights", "extremes", "largest"}
+
+
+def test_disabled_correction_discards_the_parts(start_cluster, tmp_path):
+    settings_path = write_settings(tmp_path, maintenance={"is_disabled": True})
+    sales = Sales(start_cluster(*TWO_WORKER_OPTIONS, "--settings", settings_path))
+    restart_with_environment(sales.cluster, "coordinator-0", SPLITPLAN_DISABLE_VIEW_PART_CORRECTIONS="1")
+    sales.delete_rows("id = 998")
+    assert sales.check_answers() == set(QUERIES)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/fast_path_metrics.hpp"
 #include "storage/deletion_vector.hpp"
@@ -94,7 +95,7 @@ public:
             return false;
         }
         edit.inputs = FindAffectedSegments(correction, rows);
-        if (SumRowCounts(edit.inputs) > GetMaxPartRowCount(rewrites_.CountThreads())) {
+        if (edit.inputs.empty() || SumRowCounts(edit.inputs) > GetMaxPartRowCount(rewrites_.CountThreads())) {
             return false;
         }
         edit.read_row_count += SumRowCounts(edit.inputs);
@@ -123,7 +124,8 @@ private:
         return RunViewQuery(rewrites_, query, lease_id_);
     }
 
-    /// Returns all segments of the part that can hold a group of `marked_rows`.
+    /// Returns all segments of the part that can hold a group of `marked_rows`, or else its smallest one. Only through
+    /// an input can the commit detect that the part was rebuilt, which can have made a deleted row a top row.
     [[nodiscard]] SegmentGroup FindAffectedSegments(const PartCorrection& correction,
                                                     const SegmentGroup& marked_rows) const {
         const auto& cluster_column_ids = correction.view->schema().cluster_column_ids();
@@ -131,13 +133,17 @@ private:
         if (const auto& period = correction.definition->period) {
             key_ids.push_back(period->column_id);
         }
-        SegmentGroup segments =
+        const SegmentGroup segments =
             FindSegmentsById(manifests_, correction.view->segment_root(), correction.part.view_segments());
-        std::erase_if(segments, [&](const proto::Segment& segment) {
-            return std::ranges::none_of(
+        SegmentGroup affected_segments;
+        std::ranges::copy_if(segments, std::back_inserter(affected_segments), [&](const proto::Segment& segment) {
+            return std::ranges::any_of(
                 marked_rows, [&](const proto::Segment& rows) { return CanShareKeys(segment, rows, key_ids); });
         });
-        return segments;
+        if (affected_segments.empty() && !segments.empty()) {
+            affected_segments.push_back(*std::ranges::min_element(segments, {}, &proto::Segment::row_count));
+        }
+        return affected_segments;
     }
 
     ManifestStore& manifests_;
@@ -177,8 +183,10 @@ void ListPartCorrections(ManifestStore& manifests, const proto::TableSchema& tab
 
 void CorrectViewParts(Database& database, const PinnedSnapshot& head, const RewriteClient& rewrites, LeaseId lease_id,
                       TableChange& change) {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe)
+    static const bool is_disabled = std::getenv("SPLITPLAN_DISABLE_VIEW_PART_CORRECTIONS") != nullptr;
     const proto::TableState* table = head.FindTable(change.table.name());
-    if (table == nullptr || table->views().empty()) {
+    if (is_disabled || table == nullptr || table->views().empty()) {
         return;
     }
     const std::map<uint64_t, DeletedRows> deletions = ListDeletedRows(change, lease_id);
