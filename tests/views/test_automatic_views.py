@@ -108,6 +108,18 @@ def test_one_view_answers_other_literals_and_groupings(create_warehouse):
     assert warehouse.run_query(f"SELECT store, sum(amount) {source} AND channel = 'phone' GROUP BY ALL ORDER BY ALL")
 
 
+def test_floating_point_key_does_not_delay_other_views(create_warehouse):
+    warehouse = create_warehouse(**SCALED_SETTINGS)
+    sql = f"SELECT store, channel, amount, store % 2 / 4 AS discount FROM ({SALES_SQL})"
+    warehouse.cluster.load_query("offers", sql, "--create")
+    warehouse.reference.execute(f"CREATE TABLE wh.offers AS {sql}")
+    template = "SELECT {}, sum(amount) FROM wh.offers GROUP BY ALL ORDER BY ALL"
+    wait_until(lambda: [warehouse.run_query(template.format(key)) for key in ("discount", "channel")] == [False, True])
+    logs = "".join(path.read_text() for path in warehouse.cluster.data_directory.glob("logs/coordinator-*.log"))
+    assert "created materialized view" in logs
+    assert "UNSUPPORTED" not in logs
+
+
 def test_definitions_and_totals_hold_no_private_value(create_warehouse):
     warehouse = create_warehouse(**SCALED_SETTINGS, budget_percent=100)
     warehouse.repeat_until_answered_by_views(

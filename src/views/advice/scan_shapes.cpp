@@ -8,6 +8,7 @@
 #include <format>
 
 #include "plan/column_references.hpp"
+#include "plan/expression_identity.hpp"
 #include "views/matching/aggregate_rollup.hpp"
 #include "views/matching/key_set.hpp"
 #include "views/matching/predicate_implication.hpp"
@@ -109,6 +110,10 @@ public:
                 shape_.set_kind(proto::ScanShape::AGGREGATE);
             }
         }
+        // No view can have such a key, and merging the shape with others would make their views invalid too.
+        if (has_inexact_key_) {
+            shape_.set_kind(proto::ScanShape::PROJECTION);
+        }
         if (std::ranges::count(shape_.keys(), shape_.time_column()) > 0) {
             shape_.clear_time_column();
         }
@@ -158,6 +163,7 @@ private:
                    !TryAddTimeKey(expression, TimeGrain::kDay)) {
             AddDistinct(*shape_.mutable_keys(), FormatColumn(table_, GetColumnId(expression)));
             keys_.AddKey(expression);
+            has_inexact_key_ |= !HasBinaryEquality(expression.return_type);
         }
     }
 
@@ -260,6 +266,7 @@ private:
     KeySet keys_;
     proto::ScanShape shape_;
     std::vector<ColumnLiteral> literals_;
+    bool has_inexact_key_ = false;  ///< True if the type of a key has equal values that differ, as 0.0 and -0.0 do.
 };
 
 /// Only a restriction of the first cluster column saves reading.
