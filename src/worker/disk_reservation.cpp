@@ -37,6 +37,11 @@ void DiskReservation::CheckFreeSpace(uint64_t free_bytes, uint64_t capacity_byte
     // If a query that holds less than half of the reserve finds no space, the worker is at fault, and another can help.
     const uint64_t query_bytes = query_.disk_bytes;
     if (query_bytes > std::max(DiskCache::GetReserveBytes(capacity_bytes) / 2, kMaxBytesPerFreeByte * free_bytes)) {
+        if (const uint64_t max_bytes = worker_.units.FindMaxQueryDiskBytes(); max_bytes > 2 * query_bytes) {
+            throw Error(ErrorCode::kOverloaded,
+                        "another query holds byte_count={} of a worker's disk, and leaves free_bytes={}", max_bytes,
+                        free_bytes);
+        }
         throw Error(ErrorCode::kLimitExceeded,
                     "the query's spill files and task outputs of byte_count={} leave free_bytes={} on a worker's disk; "
                     "select fewer rows or columns, or give the workers larger disks",

@@ -15,7 +15,7 @@ public:
     ~DiskReservation() { query_.disk_bytes -= used_bytes_; }
 
     /// Records the size of the task's files, of which `unwritten_bytes` are not on the disk yet. Throws LIMIT_EXCEEDED,
-    /// which is not retried.
+    /// which is not retried, or OVERLOADED if a far larger query holds the space.
     void UpdateUsage(uint64_t used_bytes, uint64_t unwritten_bytes = 0);
     /// For a write that found the disk full. Throws LIMIT_EXCEEDED if the query is large enough to be the cause.
     void CheckFullDisk() const;

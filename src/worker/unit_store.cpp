@@ -7,7 +7,7 @@ namespace splitplan {
 void QueryOutputs::AddOutput(const std::string& user, const proto::Unit& unit,
                              std::shared_ptr<const TaskOutput> output) {
     byte_count_ += output->batches.GetByteCount();
-    usage_.disk_bytes += output->batches.GetSpilledBytes();
+    usage_->disk_bytes += output->batches.GetSpilledBytes();
     const std::scoped_lock lock(mutex_);
     outputs_[MakeKey(user, unit)] = std::move(output);
 }
@@ -23,7 +23,25 @@ QueryOutputs::Key QueryOutputs::MakeKey(const std::string& user, const proto::Un
 }
 
 std::shared_ptr<QueryOutputs> UnitStore::OpenQuery(const std::string& query_id) {
-    return queries_.InsertValue(query_id, std::make_shared<QueryOutputs>());
+    if (auto outputs = queries_.FindValue(query_id)) {
+        return outputs;
+    }
+    const auto usage = std::make_shared<QueryUsage>();
+    const std::scoped_lock lock(usage_mutex_);
+    std::erase_if(usages_, [](const auto& entry) { return entry.expired(); });
+    usages_.push_back(usage);
+    return queries_.InsertValue(query_id, std::make_shared<QueryOutputs>(usage));
+}
+
+uint64_t UnitStore::FindMaxQueryDiskBytes() {
+    const std::scoped_lock lock(usage_mutex_);
+    uint64_t max_bytes = 0;
+    for (const auto& entry : usages_) {
+        if (const auto usage = entry.lock()) {
+            max_bytes = std::max(max_bytes, usage->disk_bytes.load());
+        }
+    }
+    return max_bytes;
 }
 
 std::shared_ptr<const TaskOutput> UnitStore::GetOutput(const std::string& query_id, const std::string& user,

@@ -35,6 +35,8 @@ def count_fast_path_uses(cluster):
     outcomes = Counter()
     for process in cluster.processes:
         if process["role"] in ("coordinator", "worker"):
+            log_path = cluster.data_directory / "logs" / f"{process['name']}.log"
+            assert not cluster.has_process_exited(process["name"]), log_path.read_text()[-4000:]
             for sample, value in fetch_metrics(process["metrics_address"]).items():
                 if match := re.fullmatch(r'splitplan_fast_path_uses_total\{name="(.*)"\}', sample):
                     outcomes[OUTCOME_PREFIX + match[1]] += int(value)

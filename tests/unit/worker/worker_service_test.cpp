@@ -19,6 +19,7 @@
 #include "unit/error_matchers.hpp"
 #include "unit/object_store/memory_object_store.hpp"
 #include "unit/reserved_port.hpp"
+#include "worker/disk_reservation.hpp"
 
 namespace splitplan {
 namespace {
@@ -369,6 +370,28 @@ TEST_F(WorkerServiceTest, ReportsTheBacklogOfManyQueuedCallsAndCancelsThem) {
         EXPECT_LT(CountProcessThreads(), initial_thread_count + (kCallCount / 4));
     }
     producer_.StopServer();
+}
+
+TEST(DiskReservationTest, FullDiskIsRetryableWhileAFarLargerQueryHoldsFiles) {
+    const TemporaryDirectory directory(testing::TempDir());
+    MemoryObjectStore object_store;
+    WorkerResources worker(MakeConfig("127.0.0.1:1", directory.GetPath()), object_store);
+    const auto small_query = worker.units.OpenQuery("small");
+    auto large_query = worker.units.OpenQuery("large");
+    const DiskReservation small_reservation(worker, small_query->GetUsage());
+    const auto check_small_query = [&] { small_reservation.CheckFullDisk(); };
+    small_query->GetUsage().disk_bytes = 1ULL << 30U;
+    large_query->GetUsage().disk_bytes = 2ULL << 30U;
+    EXPECT_THAT(check_small_query, ThrowsErrorCode(ErrorCode::kLimitExceeded));
+
+    large_query->GetUsage().disk_bytes = 3ULL << 30U;
+    EXPECT_THAT(check_small_query, ThrowsErrorCode(ErrorCode::kOverloaded));
+    EXPECT_THAT([&] { DiskReservation(worker, large_query->GetUsage()).CheckFullDisk(); },
+                ThrowsErrorCode(ErrorCode::kLimitExceeded));
+    worker.units.ReleaseQuery("large");
+    EXPECT_THAT(check_small_query, ThrowsErrorCode(ErrorCode::kOverloaded));
+    large_query.reset();
+    EXPECT_THAT(check_small_query, ThrowsErrorCode(ErrorCode::kLimitExceeded));
 }
 
 }  // namespace
