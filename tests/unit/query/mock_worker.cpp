@@ -52,6 +52,8 @@ MockWorker::MockWorker(ChannelPool& channels, TaskHook before_task, std::chrono:
     : WorkerServer(MakeSecurityConfig(), /*is_crash_restart=*/false),
       channels_(channels),
       before_task_(std::move(before_task)),
+      address_(port_.GetAddress()),
+      relay_(std::make_unique<TaskRelay>(channels, address_, probe_timeout)),
       exchange_(std::make_unique<Exchange>(*this)) {
     server_ = grpc::ServerBuilder()
                   .AddListeningPort(port_.GetAddress(), grpc::InsecureServerCredentials())
@@ -59,9 +61,6 @@ MockWorker::MockWorker(ChannelPool& channels, TaskHook before_task, std::chrono:
                   .RegisterService(this)
                   .RegisterService(exchange_.get())
                   .BuildAndStart();
-    const std::scoped_lock lock(mutex_);
-    address_ = port_.GetAddress();
-    relay_ = std::make_unique<TaskRelay>(channels, address_, probe_timeout);
 }
 
 MockWorker::~MockWorker() { StopServer(); }
