@@ -31,7 +31,8 @@ no rewrite, such as schema checks. So each planner has its own ordered list, and
 
 ## Unity builds
 
-Batches of ten needed 35 renames of file-local names. A namespace-scope `using enum` and a type alias leaked into later files too.
+A full build without ccache now takes 74 CPU minutes (69 in user mode), against a target of 50. Both figures are single runs with every core busy.
+Batches of ten needed 33 renames of file-local names. A namespace-scope `using enum` and a type alias leaked into later files too.
 
 - `object_store` and `containment` stay separate objects. The extension must not load the AWS SDK, and an interposed symbol must reach
   only the programs that ask for it.

@@ -49,3 +49,15 @@ The test of a pin's lease before a downgrade reads the lease under the new relea
 
 `test_large_load_commits_beside_writer_on_same_coordinator_control` failed once, at a load average above 100: its coordinator refused connections
 until the client's retries ended. The test discarded that process's log, and now prints it. Four further runs of the module's tests passed.
+
+## First whole runs
+
+With the last release already built, a warm ccache for the main build, and other work on the 32 cores, `.ci/run` took 26.5 minutes. Its tests took 20.
+A fresh machine, which also builds the release, and `make check` have not been timed.
+
+Two failures of that run have no confirmed cause, and neither test was changed:
+
+- In `test_random_queries_equal_plain_duckdb[1]`, a server's metrics port refused the connection after the last query. Its log was not kept, and the seed passed
+  when it ran again. The fuzzer now prints the log of a server that has exited.
+- In `test_replaced_disk_of_stalling_host_has_every_block`, `cluster status` reported after `deploy up` that the host lacked objects, at a load of 150.
+  The same assertion [failed under load before](bugs/status_fails_during_reconnection.md), so the cause assumed there may be wrong.
