@@ -77,13 +77,61 @@ no shuffles, disks or memory, and it did not reproduce the measured p99 of 118 s
 
 With the costs of the slice 1/16,000 and two workers, the simulator matches the earlier rule's measurement: 47 to 53 queries per second, and a short p99 of 3.4 to 5.7 s.
 In windows of 45 s, the final rule has 6.3, 2.9 and then 0.35 to 0.55 s. With a deviation of 0.5 it has 5.2, 3.0, 2.2 and then 0.7 to 1.2 s, and evicts up to 8% in the first 4 minutes.
-**The final rule has not been timed on a real cluster.**
+[The measured figures](#the-final-rule-on-an-idle-machine) follow.
 
 The history wins in the steady state if a shape's cost per row varies little. Least attained service remains as the behaviour of unknown shapes, and behind
 `SET splitplan_disabled_passes = 'hash_plan_shape'` and `--cost-history false`.
 
 **The first minutes are worse.** The 150 queries in flight have a mean latency of over 10 s under any order. Only 2% of the arrivals are q09 or q10, so it takes
 some 15 minutes until they make up the 150. Until then the largest short queries wait, and arrival order would have the lower p99. Only cheaper queries shorten that time.
+
+## The final rule on an idle machine
+
+`6fb4b1f8` against `09c298ce` on an idle AMD EPYC virtual machine of 32 cores, three alternating runs of each, all with the benchmark of `09c298ce`.
+The slice 1/8000 has 48.6 million rows, and ran on four workers of one thread with 150 queries in flight. Each version kept its directory, so the new version's
+automatic views carried over between runs. **The freight figures compare whole versions, and do not isolate the scheduler.**
+
+```sh
+# Cores 0 to 19. For 09c298ce, settings.json sets maintenance.automatic_views.scan_overhead_value_count to 16000; for 6fb4b1f8 it is empty.
+python -m bench.scale local --installation BUILD --directory DATA --settings settings.json --slice 8000 --workers 4 --seed 7151 \
+    --session-count 100 --skip-check --phases peak --ramp-up 120 --duration 45
+# Cores 26 to 31, during that ramp-up
+SPLITPLAN_BUILD_DIRECTORY=BUILD python -m bench.contention --duration 10 --ramp-up-seconds 4
+```
+
+**The freight answers were not checked.** `bench.scale check` ran for each window, five times on six other cores during the next run's ramp-up and once on all cores.
+It exceeded the timeout of 125 s that we had set every time, without reporting a wrong answer. No request failed in any window.
+
+| Runs 1, 2 and 3 | `6fb4b1f8` | `09c298ce` |
+|---|---|---|
+| Freight at peak: queries per second | 55.6, 64.6, 56.2 | 67.1, 110, 99.1 |
+| Valid window | No (q08), yes, yes | No (q09), yes, yes |
+| Short p50, s | 0.75, 0.67, 1.02 | 0.19, 0.13, 0.12 |
+| Short p99, s | 1.82, 1.86, 3.56 | 0.66, 0.48, 0.50 |
+| Long p50, s | 1.8, 1.8, 3.6 | 0.41, 0.16, 0.16 |
+| Long p99, s | 64, 74, 72 | **120**, 70, **96** |
+| q08's p50, s | 32, 34, 48 | 28, 21, 16 |
+| q08's p99, s | 79, 76, 87 | **121**, 71, **104** |
+| q09's p99, s | 51, 58, 53 | 28, **61, 83** |
+| Requests with a retry | 0, 0, 129 | 0, 0, 0 |
+| Typical short query: latency / `queueing`, ms | 749 / 676, 670 / 605, 1,022 / 949 | 189 / 151, 128 / 94, 116 / 81 |
+| Slowest 1% of the short queries: the same | 1,937 / 1,816, 2,097 / 1,990, 4,021 / 3,910 | 866 / 781, 569 / 486, 581 / 465 |
+| A query of 28 ms beside 150 that are 20 times as large: p50, ms | 281, 350, 351 | 31, 27, 28 |
+| The same: p99, ms | 9,481, 9,049, 8,506 | 132, 35, 36 |
+| The same: the others' completions per second | 0, 0, 0 | 2.5, 3.1, 3.0 |
+| Beside one user's 150 small queries: p99, ms | 248, 220, 186 | **296**, 45, 48 |
+| Beside 30 scans of a column that fits in no cache: p50, ms | 130, 1,205, 1,091 | 44, 45, 48 |
+| The same: p99, ms | 1,711, 1,658, 1,535 | 227, 143, 184 |
+| The same: scans per second | 11.9, 14.5, 14.8 | **7.7, 9.3, 9.2** |
+
+The contention rows have 3 to 79 probes each, so their p99 is the maximum.
+
+The slowest short queries still spend 80 to 90% of their latency in the workers' queues. In the first run 96% of them were q04, and their stages' last tasks waited
+312 ms to start and were suspended for 463 ms. In the other two, at least 90% were q02, with 369 to 384 ms and 93 to 99 ms. I/O took at most 24 ms, and CPU time 20 ms.
+q10's p50 fell from 1.2 to 0.1 s after the first run, probably because more views existed; we did not list them.
+
+The first version's short p99 of 9 to 12 s did not recur, but that run had no views, half the rows and workers, and a ramp-up of 45 s. These runs do not measure the first two minutes.
+The long p99 and the throughput of cold scans are worse than with the earlier rule.
 
 ## Decisions without a measurement
 
