@@ -7,7 +7,8 @@
 **Cause.** From the coordinator's log: both scan tasks ran on the cut-off workers and failed after 24 s, and a retry failed after another 24 s. `RetryBudget` allows one
 further slow attempt. The log shows no hedge. Placement follows random object keys, which probably decides whether a run fails. Whether 6fb4b1f8 fails as often is not known.
 
-**Fix.** None yet. A third attempt would lengthen every query's failure during an outage of the store. A retry should instead avoid the workers on which the query's other tasks
-have failed or are still waiting.
+**Fix.** The last attempt that the budget allows is hedged like a straggler, on the workers that have no unfinished part of it. So further workers are tried side by side,
+and an outage of the store fails a query no later than before. A third attempt in turn would have lengthened that by 24 s. Avoiding the workers on which other tasks
+had failed was the first idea, and is not enough: a retry is divided among the next choices of its row groups, and nothing is yet known about a worker that had no task.
 
-**Test.** `tests/failover/test_exclusion_removes_cut_off_worker.py`, which is unchanged and so fails intermittently.
+**Test.** `tests/failover/test_exclusion_removes_cut_off_worker.py`, which is unchanged, and `RetryBudgetTest`.

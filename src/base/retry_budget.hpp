@@ -17,6 +17,9 @@ public:
         return total_duration_ - max_duration_ < kMaxRepeatedDuration;
     }
 
+    /// Returns true after a slow failure, when another one would end the retries.
+    [[nodiscard]] bool IsOnLastAttempt() const { return max_duration_ >= kMaxRepeatedDuration; }
+
 private:
     /// Applies to all failed attempts but the longest. It is below the time for which an object store request is
     /// retried.

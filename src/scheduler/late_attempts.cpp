@@ -30,8 +30,14 @@ void RecordLateParts(const StageState& stage, Attempt& attempt, WorkerPool& work
 SchedulerTime GetMinProgressTime(const StageState& stage, const TaskState& task, const Attempt& attempt,
                                  SchedulerTime now) {
     const SchedulerTime progress_time = now - kMinProgressTimeout - (kTimeoutPerDelay * stage.max_task_duration);
-    return HasExpectedDuration(stage, task) && attempt.start_time < progress_time ? progress_time
-                                                                                  : SchedulerTime::min();
+    if (attempt.start_time >= progress_time) {
+        return SchedulerTime::min();
+    }
+    // The retry budget has no time to try further workers in turn, so they are tried side by side.
+    if (task.retry_budget.IsOnLastAttempt()) {
+        return SchedulerTime::max();
+    }
+    return HasExpectedDuration(stage, task) ? progress_time : SchedulerTime::min();
 }
 
 std::optional<RetryCause> FindSilentWorker(const Attempt& attempt, SchedulerTime min_progress_time,

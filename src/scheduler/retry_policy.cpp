@@ -146,6 +146,12 @@ WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers, Sched
         if (attempt.parts.size() == 1 && !has_stalled_relay) {
             std::erase(workers, part.worker);
         }
+        // A worker that cannot reach the object store is responsive, so only its unfinished part identifies it.
+        for (const AttemptPart& other_part : attempt.parts) {
+            if (!other_part.is_finished && task.retry_budget.IsOnLastAttempt()) {
+                std::erase(workers, other_part.worker);
+            }
+        }
     }
     const auto was_lost = [&](const auto& worker) {
         return std::ranges::count(task.worker_losses, worker->GetDescription().name, &WorkerLoss::worker_name) > 0;

@@ -1,5 +1,6 @@
 #include "scheduler/retry_policy.hpp"
 
+#include "scheduler/late_attempts.hpp"
 #include "unit/error_matchers.hpp"
 
 namespace splitplan {
@@ -134,6 +135,33 @@ TEST(RetryBudgetTest, EndsATaskAfterTwoSlowFailuresButNotAfterQuickOnes) {
         fail_attempt(100ms);
     }
     EXPECT_THAT([&] { fail_attempt(15s); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+}
+
+TEST(RetryBudgetTest, HedgesTheLastAttemptOnTheWorkersWhosePartsHaveFinished) {
+    const SchedulerTime start_time(1h);
+    const auto descriptions = std::make_shared<std::vector<NodeDescription>>(
+        std::vector<NodeDescription>{{.name = "failed"}, {.name = "cut-off"}, {.name = "healthy"}});
+    WorkerPool pool({.get_membership = [&] { return descriptions; }}, start_time);
+    const WorkerList workers = *pool.ListRegisteredWorkers();
+    StageState stage;
+    stage.tasks.resize(1);
+    stage.running_task_indexes = {0};
+    TaskState& task = stage.tasks.front();
+    task.row_groups.resize(2);
+    task.failed_workers = {workers[0]};
+    task.running_attempts = {{.start_time = start_time,
+                              .parts = {{.worker = workers[1], .relay = workers[1]},
+                                        {.worker = workers[2], .relay = workers[2], .is_finished = true}}}};
+    const auto needs_hedge = [&](SchedulerDuration elapsed) {
+        return FindHedgeCause(stage, task, pool, [](const auto&) {}, start_time + elapsed).has_value();
+    };
+    const Error error(ErrorCode::kUnavailable, "no object store");
+    RecordReportedError(task, {}, error, SchedulerTime(100ms));
+    EXPECT_FALSE(needs_hedge(2s));
+    RecordReportedError(task, {}, error, SchedulerTime(24s));
+    EXPECT_FALSE(needs_hedge(500ms));
+    EXPECT_TRUE(needs_hedge(2s));
+    EXPECT_EQ(ListCandidateWorkers(task, workers, start_time + 2s), WorkerList{workers[2]});
 }
 
 }  // namespace
