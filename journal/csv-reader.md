@@ -51,9 +51,10 @@ needs an idle machine to confirm. The first pass is 3.1 to 3.7 s of that CPU tim
 - A pipe is copied to a file. Tracking which writer of a named pipe belonged to which binding took 600 lines and had two open bugs.
 - `--merge-on` with some columns first finds the replaced rows as before. One worker then joins the input with only the segments that had a match.
   Reading the stored rows on the client would download raw rows, and would not be serializable.
+- Python's `connection.read_csv()` sniffs inside DuckDB and passes the result as `columns`, which cannot be told from types that the user stated. So the
+  extension replaces the method with one that writes the SQL call. Adding `sample_size = -1` alone would still swap days and months; only file objects get that.
 
 ## Not solved
 
-Python's `connection.read_csv()` sniffs inside DuckDB and passes the result as `columns`, which cannot be told from types that the user stated.
 Each binding of an uncached file repeats the first pass, so a Python relation pays for it twice.
 DuckDB compares the listed labels of a `PIVOT` as text, so `'14 Mar 2026'` matches no `DATE`, as with a clean file. The old code refused that case.

@@ -22,7 +22,7 @@ extern "C" {
 DUCKDB_CPP_EXTENSION_ENTRY(splitplan, loader) {
     auto& database = loader.GetDatabaseInstance();
     loader.SetDescription("Joins local data to the tables of a splitplan cluster");
-    splitplan::CorrectPythonDecimals();
+    splitplan::ApplyPythonWorkarounds();
     splitplan::RegisterSettings(database);
     splitplan::RegisterConnectionState(database);
     splitplan::RegisterPlanLeaves(database);

@@ -3,7 +3,7 @@
 
 namespace splitplan {
 
-/// Runs decimal_correction.py if the process has imported DuckDB's Python module.
-void CorrectPythonDecimals();
+/// Runs decimal_correction.py and csv/read_csv_method.py if the process has imported DuckDB's Python module.
+void ApplyPythonWorkarounds();
 
 }  // namespace splitplan
