@@ -11,4 +11,8 @@ further slow attempt. The log shows no hedge. Placement follows random object ke
 and an outage of the store fails a query no later than before. A third attempt in turn would have lengthened that by 24 s. Avoiding the workers on which other tasks
 had failed was the first idea, and is not enough: a retry is divided among the next choices of its row groups, and nothing is yet known about a worker that had no task.
 
+That fix alone still failed 2 of 18 runs, so the first reading of the log was incomplete. The healthy worker had produced the output, a cut-off consumer could not fetch it, and
+`FetchFailures` excluded both. After the remaining worker's failure, it chose the first of the two excluded ones. It now prefers the one that has finished scans, and counts a
+late task against its worker as it does a failed one, so that the last attempt can be hedged on an excluded worker.
+
 **Test.** `tests/failover/test_exclusion_removes_cut_off_worker.py`, which is unchanged, and `RetryBudgetTest`.

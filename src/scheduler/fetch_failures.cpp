@@ -27,8 +27,9 @@ void FetchFailures::RecordFailure(const std::shared_ptr<WorkerStatus>& consumer,
 WorkerList FetchFailures::RemoveExcludedWorkers(WorkerList workers) const {
     const auto is_excluded = [&](const auto& worker) { return IsExcluded(worker); };
     const auto get_rank = [&](const auto& worker) {
-        const auto entry = task_error_counts_.find(worker);
-        return std::pair(entry == task_error_counts_.end() ? size_t{0} : entry->second, IsExcluded(worker));
+        const auto entry = task_counts_.find(worker);
+        const TaskCounts counts = entry == task_counts_.end() ? TaskCounts() : entry->second;
+        return std::tuple(counts.error_count, IsExcluded(worker), -counts.scan_count);
     };
     if (const auto best = std::ranges::min_element(workers, {}, get_rank); best != workers.end() && IsExcluded(*best)) {
         return {*best};

@@ -116,6 +116,7 @@ std::vector<TaskState*> QueryScheduler::SelectLateTasks(StageState& stage, Sched
     for (const uint32_t task_index : stage.running_task_indexes) {
         TaskState& task = stage.tasks[task_index];
         if (auto cause = FindHedgeCause(stage, task, worker_pool_, probe_worker_, now)) {
+            fetch_failures_.RecordTaskError(cause->worker);
             task.retry_cause = std::move(*cause);
             tasks.push_back(&task);
         }
@@ -190,6 +191,7 @@ void QueryScheduler::HandleOutcome(TaskOutcome outcome, SchedulerTime now) {
         }
         part->worker->RecordFinishedTask(report.backlog(), report.is_cache_thrashing(), now, part->is_late);
         if (!task.row_groups.empty()) {
+            fetch_failures_.RecordFinishedScan(part->worker);
             scan_latencies_[outcome.stage_id].emplace_back(
                 part->worker, report.latency_microseconds() > 0
                                   ? std::chrono::microseconds(report.latency_microseconds())

@@ -54,6 +54,16 @@ TEST_F(FetchFailuresTest, KeepsOneExcludedWorkerOnlyIfEveryOtherWorkerHasMoreTas
     EXPECT_EQ(failures.RemoveExcludedWorkers({}), WorkerList());
 }
 
+TEST_F(FetchFailuresTest, KeepsTheExcludedWorkerThatHasFinishedScans) {
+    FailFetch(0, 1);
+    FailFetch(0, 1);
+    failures.RecordFinishedScan(workers[1]);
+    EXPECT_EQ(failures.RemoveExcludedWorkers(workers), WorkerList({workers[2], workers[3]}));
+    failures.RecordTaskError(workers[2]);
+    failures.RecordTaskError(workers[3]);
+    EXPECT_EQ(failures.RemoveExcludedWorkers(workers), WorkerList({workers[1]}));
+}
+
 TEST_F(FetchFailuresTest, IgnoresOneFailureOfEachProducer) {
     FailFetch(0, 1);
     FailFetch(0, 2);
