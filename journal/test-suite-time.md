@@ -61,3 +61,4 @@ Two failures of that run have no confirmed cause, and neither test was changed:
   when it ran again. The fuzzer now prints the log of a server that has exited.
 - In `test_replaced_disk_of_stalling_host_has_every_block`, `cluster status` reported after `deploy up` that the host lacked objects, at a load of 150.
   The same assertion [failed under load before](bugs/status_fails_during_reconnection.md), so the cause assumed there may be wrong.
+  By the code, a host that stalls after its table pass misses the coordinator's background writes, and `up` did not compare the tables again. It now does. The failure was not reproduced.

@@ -215,13 +215,13 @@ void GarageNode::CatchUpWithPeers() {
     if (stores_.size() == 1) {
         return;
     }
-    if (!std::filesystem::exists(directory_ / kCatchUpMarkerName)) {
-        if (!GetRepair().FindLaggingNodes().contains(GetNodeId(node_))) {
-            return;
-        }
-        WriteFileAtomically(directory_ / kCatchUpMarkerName, "");
-    }
     AdvanceCatchUp();
+    // This also follows a finished catch-up, since a stall after its table pass loses the writes of that time.
+    if (!std::filesystem::exists(directory_ / kCatchUpMarkerName) &&
+        GetRepair().FindLaggingNodes().contains(GetNodeId(node_))) {
+        WriteFileAtomically(directory_ / kCatchUpMarkerName, "");
+        throw Error(ErrorCode::kUnavailable, "it lacks objects that another host has");
+    }
 }
 
 void GarageNode::AdvanceCatchUp() {
