@@ -17,7 +17,7 @@ struct Variant {
     std::optional<ScanOptions> options;  ///< Unset for DuckDB.
 };
 
-constexpr std::array<Variant, 18> kVariants = {
+constexpr std::array<Variant, 19> kVariants = {
     {{.name = "default", .options = ScanOptions{}},
      {.name = "no_chunk", .options = ScanOptions{.use_run_kernels = false}},
      {.name = "no_keys", .options = ScanOptions{.use_key_filters = false}},
@@ -34,6 +34,7 @@ constexpr std::array<Variant, 18> kVariants = {
      {.name = "no_cells", .options = ScanOptions{.use_scatter_kernels = false}},
      {.name = "no_share", .options = ScanOptions{.use_shared_groups = false}},
      {.name = "no_bits", .options = ScanOptions{.use_summary_arrays = false}},
+     {.name = "no_union", .options = ScanOptions{.use_shared_bitmaps = false}},
      {.name = "native"},
      {.name = "parquet"}}};
 

@@ -61,6 +61,7 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "run_kernels",
     "scatter_kernels",
     "secondary_indexes",
+    "shared_bitmaps",
     "shared_groups",
     "summary_arrays",
     "top_n_threshold",

@@ -1,5 +1,6 @@
 // The BIGINT[] in which tasks exchange a set of integers. It has each value once, in no particular order. A dense part
-// of the set can precede the values as a bitmap: `first_word` twice, the word count, and the words.
+// of the set can precede the values as a bitmap: `first_word` twice, the word count, one bit for each byte of the words
+// that tells whether it is nonzero, and the nonzero bytes. The last two are each padded with zeros to whole elements.
 #pragma once
 
 #include <bit>
@@ -12,8 +13,6 @@ namespace splitplan {
 struct SetBitmap {
     int64_t first_word = 0;
     std::span<const uint64_t> words;
-
-    [[nodiscard]] uint64_t CountValues() const;
 
     template <typename Function>
     void VisitValues(const Function& visit) const {
@@ -41,8 +40,20 @@ private:
     size_t length_ = 0;
 };
 
+/// A SetBitmap without its zero bytes.
+struct PackedSetBitmap {
+    int64_t first_word = 0;
+    int64_t word_count = 0;
+    std::span<const uint64_t> byte_masks;
+    std::span<const uint64_t> nonzero_bytes;
+
+    [[nodiscard]] uint64_t CountValues() const;
+    /// Sets its bits in `words`, which has `word_count` elements.
+    void MergeWords(std::span<uint64_t> words) const;
+};
+
 struct DecodedSet {
-    SetBitmap bitmap;
+    PackedSetBitmap bitmap;
     std::span<const int64_t> values;
 };
 

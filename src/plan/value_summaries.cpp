@@ -62,9 +62,12 @@ public:
     }
     void MergeList(Integers list) {
         const DecodedSet set = DecodeSet(list);
-        if (!set.bitmap.words.empty() && !TryMergeBitmap(set.bitmap)) {
+        if (set.bitmap.word_count > 0 && !TryMergeBitmap(set.bitmap)) {
+            std::vector<uint64_t> words(set.bitmap.word_count);
+            set.bitmap.MergeWords(words);
             std::vector<int64_t> values;
-            set.bitmap.VisitValues([&](int64_t value) { values.push_back(value); });
+            SetBitmap{.first_word = set.bitmap.first_word, .words = words}.VisitValues(
+                [&](int64_t value) { values.push_back(value); });
             AddValues(values);
         }
         AddValues(set.values);
@@ -90,14 +93,14 @@ private:
     };
 
     /// Returns false if `source` lies so far from `bitmap_` that one bitmap of both would be mostly empty.
-    bool TryMergeBitmap(SetBitmap source) {
+    bool TryMergeBitmap(const PackedSetBitmap& source) {
         if (!bitmap_) {
             bitmap_ = std::make_unique<Bitmap>(source.first_word);
         }
         auto& [first_word, words] = *bitmap_;
         const int64_t begin = std::min(first_word, source.first_word);
-        const int64_t end = std::max(first_word + std::ssize(words), source.first_word + std::ssize(source.words));
-        if (end - begin > std::ssize(words) + (2 * std::ssize(source.words))) {
+        const int64_t end = std::max(first_word + std::ssize(words), source.first_word + source.word_count);
+        if (end - begin > std::ssize(words) + (2 * source.word_count)) {
             return false;
         }
         if (end - begin > std::ssize(words)) {
@@ -107,8 +110,7 @@ private:
             unique_count_ = 0;
             SetBits(std::exchange(values_, {}));
         }
-        uint64_t* const target = &words[source.first_word - first_word];
-        std::ranges::transform(source.words, std::span(target, source.words.size()), target, std::bit_or());
+        source.MergeWords(std::span(words).subspan(source.first_word - first_word, source.word_count));
         return true;
     }
 

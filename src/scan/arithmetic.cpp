@@ -173,43 +173,12 @@ void EvaluateOperation(const Operation& operation, const IntegerVector& left, co
     ComputeValues(operation, {.left = left, .right = right, .row_count = row_count}, output.values.data());
 }
 
-void DecodeScaledDoubles(std::span<const uint32_t> codes, FrameOfReference frame, int64_t divisor, double factor,
-                         IntegerVector& output) {
-    namespace simd = hwy::HWY_NAMESPACE;
-    constexpr simd::CappedTag<double, 8> kLanes;
-    constexpr simd::Rebind<uint32_t, decltype(kLanes)> kCodeLanes;
-    constexpr simd::RebindToSigned<decltype(kLanes)> kWordLanes;
-    const auto broadcast = [&](auto value) HWY_ATTR { return simd::Set(kLanes, static_cast<double>(value)); };
-    const auto max_code = simd::Set(kCodeLanes, static_cast<uint32_t>(frame.null_code - 1));
-    const auto divisors = broadcast(divisor);
-    const auto reciprocal = broadcast(1 / static_cast<double>(divisor));
-    // A quotient of integers lies at least 1 / (2 * divisor) ulp from a rounding boundary, and the error of the
-    // corrected product is below 2^-50 ulp, so both round to the same double.
-    const bool uses_reciprocal = HWY_NATIVE_FMA != 0 && divisor < int64_t{1} << 48;
-    for (size_t index = 0; index < codes.size(); index += simd::Lanes(kLanes)) {
-        const auto code = simd::PromoteTo(kLanes, simd::Min(simd::LoadU(kCodeLanes, codes.data() + index), max_code));
-        const auto value = simd::MulAdd(code, broadcast(frame.step), broadcast(frame.base));
-        const auto estimate = simd::Mul(value, reciprocal);
-        const auto quotient = uses_reciprocal
-                                  ? simd::MulAdd(simd::NegMulAdd(estimate, divisors, value), reciprocal, estimate)
-                                  : simd::Div(value, divisors);
-        simd::StoreU(simd::BitCast(kWordLanes, simd::Mul(quotient, broadcast(factor))), kWordLanes,
-                     output.values.data() + index);
-    }
-}
-
 }  // namespace
 }  // namespace splitplan::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace splitplan {
-
-HWY_EXPORT(DecodeScaledDoubles);
-void DecodeScaledDoubles(std::span<const uint32_t> codes, FrameOfReference frame, int64_t divisor, double factor,
-                         IntegerVector& output) {
-    HWY_DYNAMIC_DISPATCH(DecodeScaledDoubles)(codes, frame, divisor, factor, output);
-}
 
 HWY_EXPORT(EvaluateOperation);
 void EvaluateOperation(const Operation& operation, const IntegerVector& left, const IntegerVector& right,

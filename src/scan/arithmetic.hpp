@@ -53,9 +53,4 @@ void EvaluateOperation(const Operation& operation, const IntegerVector& left, co
 bool TryEvaluateOperation(const Operation& operation, const IntegerVector& left, const IntegerVector& right,
                           size_t row_count, IntegerVector& output);
 
-/// Equals DecodeValidCodes, kToDouble with `divisor`, and kMultiplyDoubles by `factor`, in one pass. It writes whole
-/// vectors. The magnitudes of the values must be below kMaxDividendMagnitude.
-void DecodeScaledDoubles(std::span<const uint32_t> codes, FrameOfReference frame, int64_t divisor, double factor,
-                         IntegerVector& output);
-
 }  // namespace splitplan

@@ -59,4 +59,28 @@ void CodeArray::LookUpCodes(std::span<const uint32_t> key_codes, const EncodedCo
     bytes_.empty() ? translate(std::span<const uint32_t>(words_)) : translate(std::span<const uint8_t>(bytes_));
 }
 
+void CodeArray::KeepKeysWithCode(uint32_t code, int64_t first_word, std::span<uint64_t> words) const {
+    const auto keep_keys = [&]<typename Code>(std::span<const Code> elements) {
+        RowMask mask{};
+        for (size_t index = 0; index < words.size(); index += mask.words.size()) {
+            const std::span block = words.subspan(index, std::min(mask.words.size(), words.size() - index));
+            const uint64_t offset = (64 * (first_word + index)) - key_range_.minimum;  // Modulo 2^64.
+            if (offset < elements.size() && 64 * block.size() < elements.size() - offset) {
+                std::ranges::copy(block, mask.words.begin());
+                MaskCodesInRange(elements.subspan(offset, 64 * block.size()), {.minimum = code, .maximum = code}, mask);
+                std::copy_n(mask.words.begin(), block.size(), block.begin());
+                continue;
+            }
+            for (uint64_t word_offset = offset; uint64_t& word : block) {
+                for (uint64_t bits = word; bits != 0; bits &= bits - 1) {
+                    const int bit = std::countr_zero(bits);
+                    word ^= uint64_t{elements[std::min(word_offset + bit, elements.size() - 1)] != code} << bit;
+                }
+                word_offset += 64;
+            }
+        }
+    };
+    bytes_.empty() ? keep_keys(std::span<const uint32_t>(words_)) : keep_keys(std::span<const uint8_t>(bytes_));
+}
+
 }  // namespace splitplan

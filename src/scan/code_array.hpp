@@ -18,6 +18,9 @@ public:
     /// `key_codes` belong to `keys`, which has the encoding kFrameOfReference. Writes the column's null_code for a key
     /// that is NULL or has no row.
     void LookUpCodes(std::span<const uint32_t> key_codes, const EncodedColumn& keys, uint32_t* codes) const;
+    /// Bit i of `words` stands for the key `64 * first_word + i`. Clears the bits of the keys that have another code
+    /// than `code`. A key without a row has the null_code.
+    void KeepKeysWithCode(uint32_t code, int64_t first_word, std::span<uint64_t> words) const;
     [[nodiscard]] uint64_t GetMemoryBytes() const { return bytes_.size() + std::span(words_).size_bytes(); }
 
 private:

@@ -1,5 +1,7 @@
 #include "scan/mask_kernels.hpp"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -20,6 +22,7 @@ constexpr simd::CappedTag<uint32_t, 16> kCodeLanes;
 constexpr simd::CappedTag<int64_t, 8> kIntegerLanes;
 constexpr simd::CappedTag<double, 8> kDoubleLanes;
 constexpr simd::CappedTag<uint64_t, 8> kWordLanes;
+constexpr simd::CappedTag<uint8_t, 64> kByteLanes;
 
 /// Clears the bits of the lanes for which `test(index)` is false. Returns the number of remaining bits.
 template <typename Tag, typename Test>
@@ -36,59 +39,130 @@ HWY_INLINE uint32_t MaskLanes(Tag lanes, size_t count, RowMask& mask, const Test
     return row_count;
 }
 
-/// Adds the vectors that `load(index)` returns. Four sums hide the latency of an addition.
-template <typename Tag, typename Load>
-HWY_INLINE simd::TFromD<Tag> SumMaskedLanes(Tag lanes, size_t count, const RowMask& mask, const Load& load) {
-    const auto add = [&](simd::Vec<Tag> sum, size_t index)
-                         HWY_ATTR { return simd::MaskedAddOr(sum, LoadMask(lanes, mask, index), sum, load(index)); };
-    const size_t lane_count = simd::Lanes(lanes);
-    auto first = simd::Zero(lanes);
-    auto second = first;
-    auto third = first;
-    auto fourth = first;
-    for (size_t index = 0; index < count; index += 4 * lane_count) {
-        first = add(first, index);
-        second = add(second, index + lane_count);
-        third = add(third, index + (2 * lane_count));
-        fourth = add(fourth, index + (3 * lane_count));
+/// Adds the vectors that `load(index)` returns to the sum of each of `kPartCount` masks.
+template <size_t kPartCount, typename Tag, typename Load>
+HWY_INLINE void SumLanesInOnePass(Tag lanes, size_t count, const RowMask* masks, const Load& load, int64_t* results) {
+    constexpr size_t kCopyCount = kPartCount <= 2 ? 4 / kPartCount : 1;  // Independent sums hide an addition's latency.
+    std::array<simd::Vec<Tag>, kCopyCount * kPartCount> sums;
+    for (auto& sum : sums) {
+        sum = simd::Zero(lanes);
     }
-    return simd::ReduceSum(lanes, simd::Add(simd::Add(first, second), simd::Add(third, fourth)));
-}
-
-uint32_t IntersectMasks(const RowMask& first, const RowMask& second, RowMask& intersection) {
-    auto counts = simd::Zero(kWordLanes);
-    for (size_t index = 0; index < first.words.size(); index += simd::Lanes(kWordLanes)) {
-        const auto words =
-            simd::And(simd::LoadU(kWordLanes, &first.words[index]), simd::LoadU(kWordLanes, &second.words[index]));
-        simd::StoreU(words, kWordLanes, &intersection.words[index]);
-        counts = simd::Add(counts, simd::PopulationCount(words));
+    for (size_t index = 0; index < count;) {
+#pragma GCC unroll 4
+        for (size_t copy = 0; copy < kCopyCount; ++copy, index += simd::Lanes(lanes)) {
+            const auto values = load(index);
+#pragma GCC unroll 8
+            for (size_t part = 0; part < kPartCount; ++part) {
+                auto& sum = sums[(copy * kPartCount) + part];
+                sum = simd::MaskedAddOr(sum, LoadMask(lanes, masks[part], index), sum, values);
+            }
+        }
     }
-    return simd::ReduceSum(kWordLanes, counts);
+#pragma GCC unroll 8
+    for (size_t part = 0; part < kPartCount; ++part) {
+        for (size_t copy = 1; copy < kCopyCount; ++copy) {
+            sums[part] = simd::Add(sums[part], sums[(copy * kPartCount) + part]);
+        }
+        if constexpr (const auto sum = simd::ReduceSum(lanes, sums[part]); hwy::IsFloat<simd::TFromD<Tag>>()) {
+            results[part] = hwy::BitCastScalar<int64_t>(sum);
+        } else {
+            results[part] = sum;
+        }
+    }
 }
 
-uint32_t MaskCodesInRange(std::span<const uint32_t> codes, CodeRange range, RowMask& mask) {
-    const auto minimum = simd::Set(kCodeLanes, range.minimum);
-    const auto width = simd::Set(kCodeLanes, range.maximum - range.minimum);
-    return MaskLanes(kCodeLanes, codes.size(), mask, [&](size_t index) HWY_ATTR {
-        return simd::Le(simd::Sub(simd::LoadU(kCodeLanes, codes.data() + index), minimum), width);
-    });
+/// Sums the parts from `first_part`, in passes of at most `kPassPartCount`.
+template <size_t kPassPartCount = 8, typename Tag, typename Load>
+HWY_INLINE void SumMaskedLanes(Tag lanes, size_t count, const MaskParts& parts, const Load& load, PartResults& sums,
+                               size_t first_part = 0) {
+    for (; parts.count - first_part >= kPassPartCount; first_part += kPassPartCount) {
+        SumLanesInOnePass<kPassPartCount>(lanes, count, &parts.masks[first_part], load, &sums[first_part]);
+    }
+    if constexpr (kPassPartCount > 1) {
+        SumMaskedLanes<kPassPartCount - 1>(lanes, count, parts, load, sums, first_part);
+    }
 }
 
-void DivideMask(std::span<const uint32_t> codes, const RowMask& mask, std::span<RowMask> parts, uint32_t* row_counts) {
+void NarrowCodes(std::span<const uint32_t> codes, ByteCodeArray& bytes) {
     constexpr simd::Rebind<uint8_t, decltype(kCodeLanes)> kNarrowLanes;
-    constexpr simd::CappedTag<uint8_t, 64> kByteLanes;
-    alignas(64) std::array<uint8_t, RowMask::kMaxRowCount> bytes;
-    for (size_t index = 0; index < hwy::RoundUpTo(codes.size(), 64); index += simd::Lanes(kCodeLanes)) {
+    for (size_t index = 0; index < codes.size(); index += simd::Lanes(kCodeLanes)) {
         simd::StoreU(simd::DemoteTo(kNarrowLanes, simd::LoadU(kCodeLanes, codes.data() + index)), kNarrowLanes,
                      &bytes[index]);
     }
-    for (size_t code = 0; code < parts.size(); ++code) {
-        const auto expected = simd::Set(kByteLanes, static_cast<uint8_t>(code));
-        parts[code] = mask;
-        row_counts[code] = MaskLanes(kByteLanes, codes.size(), parts[code], [&](size_t index) HWY_ATTR {
-            return simd::Eq(simd::Load(kByteLanes, &bytes[index]), expected);
-        });
+}
+
+void UnpackByteCodes(PackedArray array, std::span<const RowRun> runs, ByteCodeArray& bytes) {
+    const size_t count = runs[0].end - runs[0].begin;
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL  // These targets permute bytes and extract bit fields in one instruction.
+    // The eight codes of an output word start in one byte and lie within 8 bytes.
+    const auto positions = simd::Iota(kByteLanes, 0);
+    const auto widths = simd::Set(kByteLanes, array.bit_width);
+    const auto word_positions = simd::And(positions, simd::Set(kByteLanes, 7));
+    const auto byte_indexes =
+        simd::IndicesFromVec(kByteLanes, simd::MulAdd(simd::ShiftRight<3>(positions), widths, word_positions));
+    const auto shifts =
+        simd::MulAdd(word_positions, widths, simd::Set(kByteLanes, runs[0].begin * array.bit_width % 8));
+    const auto mask = simd::Set(kByteLanes, static_cast<uint8_t>(array.GetMask()));
+    const uint8_t* input = array.GetAddress(runs[0].begin);
+    const uint8_t* prefetch_address = array.GetAddress(runs[std::min<size_t>(2, runs.size() - 1)].begin);
+    for (size_t index = 0, offset = 0; index < count; index += 64, offset += size_t{8} * array.bit_width) {
+        hwy::Prefetch(prefetch_address + offset);
+        const auto words = simd::TableLookupLanes(simd::LoadU(kByteLanes, input + offset), byte_indexes);
+        const auto fields = simd::MultiRotateRight(simd::BitCast(kWordLanes, words), shifts);
+        simd::StoreU(simd::And(simd::BitCast(kByteLanes, fields), mask), kByteLanes, &bytes[index]);
     }
+#else
+    alignas(64) VectorArray<uint32_t> codes;
+    UnpackFirstRun(array, runs, codes.data());
+    NarrowCodes({codes.data(), count}, bytes);
+#endif
+}
+
+void IntersectParts(const MaskParts& parts, const RowMask& mask, MaskParts& output) {
+    output.count = parts.count;
+    for (size_t part = 0; part < parts.count; ++part) {
+        auto counts = simd::Zero(kWordLanes);
+        for (size_t index = 0; index < mask.words.size(); index += simd::Lanes(kWordLanes)) {
+            const auto words = simd::And(simd::LoadU(kWordLanes, &parts.masks[part].words[index]),
+                                         simd::LoadU(kWordLanes, &mask.words[index]));
+            simd::StoreU(words, kWordLanes, &output.masks[part].words[index]);
+            counts = simd::Add(counts, simd::PopulationCount(words));
+        }
+        output.row_counts[part] = simd::ReduceSum(kWordLanes, counts);
+    }
+}
+
+template <typename Tag>
+HWY_INLINE uint32_t MaskLanesInRange(Tag lanes, std::span<const simd::TFromD<Tag>> codes, CodeRange range,
+                                     RowMask& mask) {
+    const auto minimum = simd::Set(lanes, static_cast<simd::TFromD<Tag>>(range.minimum));
+    const auto width = simd::Set(lanes, static_cast<simd::TFromD<Tag>>(range.maximum - range.minimum));
+    return MaskLanes(lanes, codes.size(), mask, [&](size_t index) HWY_ATTR {
+        return simd::Le(simd::Sub(simd::LoadU(lanes, codes.data() + index), minimum), width);
+    });
+}
+
+uint32_t MaskWordsInRange(std::span<const uint32_t> codes, CodeRange range, RowMask& mask) {
+    return MaskLanesInRange(kCodeLanes, codes, range, mask);
+}
+
+uint32_t MaskBytesInRange(std::span<const uint8_t> codes, CodeRange range, RowMask& mask) {
+    return MaskLanesInRange(kByteLanes, codes, range, mask);
+}
+
+void DivideMask(std::span<const uint8_t> codes, uint32_t code_count, const RowMask& mask, MaskParts& parts,
+                MaskParts::Array<uint32_t>& part_codes) {
+    size_t count = 0;
+    for (uint32_t code = 0; code < code_count; ++code) {
+        const auto expected = simd::Set(kByteLanes, static_cast<uint8_t>(code));
+        parts.masks[count] = mask;
+        part_codes[count] = code;
+        parts.row_counts[count] = MaskLanes(kByteLanes, codes.size(), parts.masks[count], [&](size_t index) HWY_ATTR {
+            return simd::Eq(simd::LoadU(kByteLanes, codes.data() + index), expected);
+        });
+        count += parts.row_counts[count] > 0 ? 1 : 0;
+    }
+    parts.count = count;
 }
 
 void MaskTrueValues(const IntegerVector& values, size_t count, RowMask& mask) {
@@ -97,27 +171,79 @@ void MaskTrueValues(const IntegerVector& values, size_t count, RowMask& mask) {
     });
 }
 
-uint64_t SumMaskedCodes(std::span<const uint32_t> codes, uint32_t bit_width, const RowMask& mask) {
-    const auto load = [&](size_t index) HWY_ATTR { return simd::LoadU(kCodeLanes, codes.data() + index); };
-    const uint32_t truncated_sum = SumMaskedLanes(kCodeLanes, codes.size(), mask, load);
-    if (uint64_t{codes.size()} << bit_width <= uint64_t{1} << 32) {
-        return truncated_sum;
+void SumMaskedBytes(std::span<const uint8_t> codes, const MaskParts& parts, PartResults& sums) {
+    for (size_t part = 0; part < parts.count; ++part) {
+        auto sum = simd::Zero(kWordLanes);
+        for (size_t index = 0; index < codes.size(); index += simd::Lanes(kByteLanes)) {
+            const auto bytes = simd::LoadU(kByteLanes, codes.data() + index);
+            sum = simd::Add(sum,
+                            simd::SumsOf8(simd::IfThenElseZero(LoadMask(kByteLanes, parts.masks[part], index), bytes)));
+        }
+        sums[part] = static_cast<int64_t>(simd::ReduceSum(kWordLanes, sum));
     }
-    const auto load_high_half = [&](size_t index) HWY_ATTR { return simd::ShiftRight<16>(load(index)); };
-    const uint64_t high_sum = uint64_t{SumMaskedLanes(kCodeLanes, codes.size(), mask, load_high_half)} << 16;
-    // The sum of the low halves is below 2^32, so it follows from the truncated sum.
-    return high_sum + static_cast<uint32_t>(truncated_sum - high_sum);
 }
 
-int64_t SumMaskedIntegers(std::span<const int64_t> values, const RowMask& mask) {
-    return SumMaskedLanes(kIntegerLanes, values.size(), mask,
-                          [&](size_t index) HWY_ATTR { return simd::LoadU(kIntegerLanes, values.data() + index); });
+void SumShiftedWords(std::span<const uint32_t> codes, int shift, const MaskParts& parts, PartResults& sums) {
+    const auto load = [&](size_t index) HWY_ATTR {
+        return simd::ShiftRightSame(simd::LoadU(kCodeLanes, codes.data() + index), shift);
+    };
+    SumMaskedLanes(kCodeLanes, codes.size(), parts, load, sums);
 }
 
-double SumMaskedDoubles(std::span<const int64_t> values, const RowMask& mask) {
-    return SumMaskedLanes(kDoubleLanes, values.size(), mask, [&](size_t index) HWY_ATTR {
+void SumMaskedWords(std::span<const uint32_t> codes, uint32_t bit_width, const MaskParts& parts, PartResults& sums) {
+    SumShiftedWords(codes, 0, parts, sums);
+    if (uint64_t{codes.size()} << bit_width <= uint64_t{1} << 32) {
+        return;
+    }
+    PartResults high_sums;
+    SumShiftedWords(codes, 16, parts, high_sums);
+    for (size_t part = 0; part < parts.count; ++part) {
+        // The sum of the low halves is below 2^32, so it follows from the truncated sum.
+        sums[part] = (high_sums[part] << 16) + static_cast<uint32_t>(sums[part] - (high_sums[part] << 16));
+    }
+}
+
+void SumMaskedIntegers(std::span<const int64_t> values, const MaskParts& parts, PartResults& sums) {
+    const auto load = [&](size_t index) HWY_ATTR { return simd::LoadU(kIntegerLanes, values.data() + index); };
+    SumMaskedLanes(kIntegerLanes, values.size(), parts, load, sums);
+}
+
+void SumMaskedDoubles(std::span<const int64_t> values, const MaskParts& parts, PartResults& sums) {
+    const auto load = [&](size_t index) HWY_ATTR {
         return simd::BitCast(kDoubleLanes, simd::LoadU(kIntegerLanes, values.data() + index));
-    });
+    };
+    SumMaskedLanes(kDoubleLanes, values.size(), parts, load, sums);
+}
+
+/// Returns a function from an index to the vector of doubles that starts there.
+HWY_INLINE auto MakeScaledLoader(const ScaledCodes& input) {
+    const auto broadcast = [](auto value) HWY_ATTR { return simd::Set(kDoubleLanes, static_cast<double>(value)); };
+    // A quotient of integers lies at least 1 / (2 * divisor) ulp from a rounding boundary, and the error of the
+    // corrected product is below 2^-50 ulp, so both round to the same double.
+    const bool uses_reciprocal = HWY_NATIVE_FMA != 0 && input.divisor < int64_t{1} << 48;
+    return [codes = input.codes.data(), step = broadcast(input.frame.step), base = broadcast(input.frame.base),
+            divisor = broadcast(input.divisor), reciprocal = broadcast(1 / static_cast<double>(input.divisor)),
+            factor = broadcast(input.factor), uses_reciprocal](size_t index) HWY_ATTR {
+        constexpr simd::Rebind<uint32_t, decltype(kDoubleLanes)> kNarrowLanes;
+        const auto value =
+            simd::MulAdd(simd::PromoteTo(kDoubleLanes, simd::LoadU(kNarrowLanes, codes + index)), step, base);
+        if (!uses_reciprocal) [[unlikely]] {
+            return simd::Mul(simd::Div(value, divisor), factor);
+        }
+        const auto estimate = simd::Mul(value, reciprocal);
+        return simd::Mul(simd::MulAdd(simd::NegMulAdd(estimate, divisor, value), reciprocal, estimate), factor);
+    };
+}
+
+void DecodeScaledDoubles(const ScaledCodes& input, IntegerVector& output) {
+    const auto load = MakeScaledLoader(input);
+    for (size_t index = 0; index < input.codes.size(); index += simd::Lanes(kDoubleLanes)) {
+        simd::StoreU(simd::BitCast(kIntegerLanes, load(index)), kIntegerLanes, output.values.data() + index);
+    }
+}
+
+void SumScaledDoubles(const ScaledCodes& input, const MaskParts& parts, PartResults& sums) {
+    SumMaskedLanes(kDoubleLanes, input.codes.size(), parts, MakeScaledLoader(input), sums);
 }
 
 ValueRange FindMaskedExtremes(std::span<const int64_t> values, const RowMask& mask) {
@@ -155,19 +281,35 @@ uint32_t RowMask::FindFirstRow() const {
     return (64 * (word - words.data())) + std::countr_zero(*word);
 }
 
-HWY_EXPORT(IntersectMasks);
-uint32_t IntersectMasks(const RowMask& first, const RowMask& second, RowMask& intersection) {
-    return HWY_DYNAMIC_DISPATCH(IntersectMasks)(first, second, intersection);
+HWY_EXPORT(UnpackByteCodes);
+void UnpackByteCodes(PackedArray array, std::span<const RowRun> runs, ByteCodeArray& bytes) {
+    HWY_DYNAMIC_DISPATCH(UnpackByteCodes)(array, runs, bytes);
 }
 
-HWY_EXPORT(MaskCodesInRange);
+HWY_EXPORT(NarrowCodes);
+void NarrowCodes(std::span<const uint32_t> codes, ByteCodeArray& bytes) {
+    HWY_DYNAMIC_DISPATCH(NarrowCodes)(codes, bytes);
+}
+
+HWY_EXPORT(IntersectParts);
+void IntersectParts(const MaskParts& parts, const RowMask& mask, MaskParts& output) {
+    HWY_DYNAMIC_DISPATCH(IntersectParts)(parts, mask, output);
+}
+
+HWY_EXPORT(MaskWordsInRange);
 uint32_t MaskCodesInRange(std::span<const uint32_t> codes, CodeRange range, RowMask& mask) {
-    return HWY_DYNAMIC_DISPATCH(MaskCodesInRange)(codes, range, mask);
+    return HWY_DYNAMIC_DISPATCH(MaskWordsInRange)(codes, range, mask);
+}
+
+HWY_EXPORT(MaskBytesInRange);
+uint32_t MaskCodesInRange(std::span<const uint8_t> codes, CodeRange range, RowMask& mask) {
+    return HWY_DYNAMIC_DISPATCH(MaskBytesInRange)(codes, range, mask);
 }
 
 HWY_EXPORT(DivideMask);
-void DivideMask(std::span<const uint32_t> codes, const RowMask& mask, std::span<RowMask> parts, uint32_t* row_counts) {
-    HWY_DYNAMIC_DISPATCH(DivideMask)(codes, mask, parts, row_counts);
+void DivideMask(std::span<const uint8_t> codes, uint32_t code_count, const RowMask& mask, MaskParts& parts,
+                MaskParts::Array<uint32_t>& part_codes) {
+    HWY_DYNAMIC_DISPATCH(DivideMask)(codes, code_count, mask, parts, part_codes);
 }
 
 HWY_EXPORT(MaskTrueValues);
@@ -175,19 +317,34 @@ void MaskTrueValues(const IntegerVector& values, size_t count, RowMask& mask) {
     HWY_DYNAMIC_DISPATCH(MaskTrueValues)(values, count, mask);
 }
 
-HWY_EXPORT(SumMaskedCodes);
-uint64_t SumMaskedCodes(std::span<const uint32_t> codes, uint32_t bit_width, const RowMask& mask) {
-    return HWY_DYNAMIC_DISPATCH(SumMaskedCodes)(codes, bit_width, mask);
+HWY_EXPORT(SumMaskedBytes);
+void SumMaskedCodes(std::span<const uint8_t> codes, const MaskParts& parts, PartResults& sums) {
+    HWY_DYNAMIC_DISPATCH(SumMaskedBytes)(codes, parts, sums);
+}
+
+HWY_EXPORT(SumMaskedWords);
+void SumMaskedCodes(std::span<const uint32_t> codes, uint32_t bit_width, const MaskParts& parts, PartResults& sums) {
+    HWY_DYNAMIC_DISPATCH(SumMaskedWords)(codes, bit_width, parts, sums);
 }
 
 HWY_EXPORT(SumMaskedIntegers);
-int64_t SumMaskedIntegers(std::span<const int64_t> values, const RowMask& mask) {
-    return HWY_DYNAMIC_DISPATCH(SumMaskedIntegers)(values, mask);
+void SumMaskedIntegers(std::span<const int64_t> values, const MaskParts& parts, PartResults& sums) {
+    HWY_DYNAMIC_DISPATCH(SumMaskedIntegers)(values, parts, sums);
 }
 
 HWY_EXPORT(SumMaskedDoubles);
-double SumMaskedDoubles(std::span<const int64_t> values, const RowMask& mask) {
-    return HWY_DYNAMIC_DISPATCH(SumMaskedDoubles)(values, mask);
+void SumMaskedDoubles(std::span<const int64_t> values, const MaskParts& parts, PartResults& sums) {
+    HWY_DYNAMIC_DISPATCH(SumMaskedDoubles)(values, parts, sums);
+}
+
+HWY_EXPORT(DecodeScaledDoubles);
+void DecodeScaledDoubles(const ScaledCodes& input, IntegerVector& output) {
+    HWY_DYNAMIC_DISPATCH(DecodeScaledDoubles)(input, output);
+}
+
+HWY_EXPORT(SumScaledDoubles);
+void SumScaledDoubles(const ScaledCodes& input, const MaskParts& parts, PartResults& sums) {
+    HWY_DYNAMIC_DISPATCH(SumScaledDoubles)(input, parts, sums);
 }
 
 HWY_EXPORT(FindMaskedExtremes);

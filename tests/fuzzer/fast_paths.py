@@ -14,6 +14,7 @@ QUERY_FAST_PATH_NAMES = [
     "row_group_constants",
     "run_kernels",
     "scatter_kernels",
+    "shared_bitmaps",
     "shared_groups",
     "summary_arrays",
     "top_n_threshold",

@@ -20,14 +20,16 @@ class StarQueryGenerator(QueryGenerator):
         *dimensions, facts = sorted(self.tables, key=lambda table: table.row_count)
         columns = {f"f.{name}": kind for name, kind in facts.columns.items()}
         foreign_keys = [name for name, kind in columns.items() if kind == "integer" and name != "f.id"]
-        source = f"wh.{facts.name} f"
+        source, items = f"wh.{facts.name} f", []
         for index, table in enumerate(self.random.sample(dimensions, self.random.choice([0, 1, 1, 2]))):
             schema, join_type = self.random.choice(["", "wh."]), self.random.choice(["INNER", "LEFT"])
-            source += (
-                f" {join_type} JOIN {schema}{table.name} d{index} ON {self.random.choice(foreign_keys)} = d{index}.id"
-            )
-            columns |= {f"d{index}.{name}": kind for name, kind in table.columns.items()}
-        items = [self.apply_template(columns, KEYS_BY_KIND) for _ in range(self.random.choice([0, 1, 1, 2]))]
+            key = self.random.choice(foreign_keys)
+            source += f" {join_type} JOIN {schema}{table.name} d{index} ON {key} = d{index}.id"
+            dimension_columns = {f"d{index}.{name}": kind for name, kind in table.columns.items()}
+            if self.random.random() < 0.25:
+                items += [self.apply_template(dimension_columns, KEYS_BY_KIND), f"count(DISTINCT {key})"]
+            columns |= dimension_columns
+        items += [self.apply_template(columns, KEYS_BY_KIND) for _ in range(self.random.choice([0, 1, 1, 2]))]
         for _ in range(self.random.randint(1, 3)):
             aggregate = self.apply_template(columns, AGGREGATES_BY_KIND)
             items.append(aggregate + self.random.choice(["", "", f" FILTER ({self.generate_comparison(columns)})"]))

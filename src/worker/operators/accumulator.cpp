@@ -143,7 +143,11 @@ void Accumulator::ScatterRows(const ChunkInput& input) {
     alignas(64) VectorArray<uint32_t> buffer;
     if (definition_.kind == AccumulatorKind::kList) {
         KeepMaskedCodes(input.groups, input.included_rows, buffer.data());
-        return CollectValues(buffer.data(), {input.values, row_count}, input.group_count);
+        const SharedBitmaps* sharing = collector_.GetSharing();
+        const bool has_one_bitmap = sharing != nullptr && sharing->AreDependent(input.varying_digits);
+        return CollectValues(
+            buffer.data(), {input.values, row_count}, input.group_count,
+            has_one_bitmap ? std::optional(input.groups[input.passing_rows.FindFirstRow()]) : std::nullopt);
     }
     ResizeStates(input.group_count);
     const auto update_rows = [&](const RowMask& mask, int64_t* states, auto combine) {
@@ -169,21 +173,6 @@ bool Accumulator::HasSpareCapacity() const {
     return sum_bound_ < kMaxSumMagnitude / 64 && collector_.HasSpareCapacity();
 }
 
-void Accumulator::MergeState(uint32_t group, int64_t state, int64_t ignored_row_count) {
-    if (group >= states_.size()) {
-        ResizeStates(group + 1);
-    }
-    ignored_row_counts_[group] += ignored_row_count;
-    int64_t& total = states_[group];
-    if (definition_.kind == AccumulatorKind::kDoubleSum) {
-        total = std::bit_cast<int64_t>(std::bit_cast<double>(total) + std::bit_cast<double>(state));
-    } else if (definition_.kind == AccumulatorKind::kMinimum) {
-        total = std::min(total, state);
-    } else {
-        total = definition_.kind == AccumulatorKind::kMaximum ? std::max(total, state) : total + state;
-    }
-}
-
 void Accumulator::CollectBatch(const GroupAssignment& assignment) {
     const size_t row_count = batch_.GetRowCount();
     const IntegerVector& input = *input_;
@@ -203,13 +192,14 @@ void Accumulator::CollectBatch(const GroupAssignment& assignment) {
     CollectValues(groups.data(), {input.values.data(), row_count}, assignment.group_count);
 }
 
-void Accumulator::CollectValues(const uint32_t* groups, std::span<const int64_t> values, size_t group_count) {
+void Accumulator::CollectValues(const uint32_t* groups, std::span<const int64_t> values, size_t group_count,
+                                std::optional<uint32_t> common_group) {
     ValueRange range;
     if (definition_.summary_kind && definition_.argument_slot) {
         const Slot slot = batch_.GetUncastSlot(*definition_.argument_slot);
         range = batch_.GetExpression(slot) == nullptr ? GetColumnRange(batch_.GetStorage(slot)) : FindExtremes(values);
     }
-    collector_.AddValues(groups, values, range, group_count);
+    collector_.AddValues(groups, values, range, group_count, common_group);
 }
 
 void Accumulator::WriteRows() {

@@ -34,7 +34,8 @@ struct ChunkInput {
     size_t group_count = 0;
     const int64_t* values = nullptr;  ///< Not read for kCount.
     const RowMask& passing_rows;
-    const RowMask& included_rows;  ///< Those of `passing_rows` that the aggregate does not ignore.
+    const RowMask& included_rows;                       ///< Those of `passing_rows` that the aggregate does not ignore.
+    std::span<const GroupCoder::Digit> varying_digits;  ///< The only ones in which the groups can differ.
 };
 
 struct AccumulatorDefinition {
@@ -56,6 +57,8 @@ public:
         : batch_(batch), definition_(definition), collector_(definition.summary_kind) {}
 
     [[nodiscard]] const AccumulatorDefinition& GetDefinition() const { return definition_; }
+    /// See ValueCollector::SetSharing.
+    void SetSharing(SharedBitmaps* sharing) { collector_.SetSharing(sharing); }
     /// Reads the batch's argument. Returns false if UpdateGroups could overflow a state or the memory for lists.
     bool LoadBatch();
     /// Adds each row of the loaded batch to its group.
@@ -82,7 +85,8 @@ private:
     template <typename UpdateStates, typename IsNull>
     void VisitCombiner(const int64_t* values, const IsNull& is_null, const UpdateStates& update_states) const;
     void CollectBatch(const GroupAssignment& assignment);
-    void CollectValues(const uint32_t* groups, std::span<const int64_t> values, size_t group_count);
+    void CollectValues(const uint32_t* groups, std::span<const int64_t> values, size_t group_count,
+                       std::optional<uint32_t> common_group = {});
 
     ScanBatch& batch_;
     AccumulatorDefinition definition_;
@@ -93,5 +97,20 @@ private:
     ValueCollector collector_;
     double sum_bound_ = 0;  ///< At least the absolute value of every integer sum.
 };
+
+inline void Accumulator::MergeState(uint32_t group, int64_t state, int64_t ignored_row_count) {
+    if (group >= states_.size()) {
+        ResizeStates(group + 1);
+    }
+    ignored_row_counts_[group] += ignored_row_count;
+    int64_t& total = states_[group];
+    if (definition_.kind == AccumulatorKind::kDoubleSum) {
+        total = std::bit_cast<int64_t>(std::bit_cast<double>(total) + std::bit_cast<double>(state));
+    } else if (definition_.kind == AccumulatorKind::kMinimum) {
+        total = std::min(total, state);
+    } else {
+        total = definition_.kind == AccumulatorKind::kMaximum ? std::max(total, state) : total + state;
+    }
+}
 
 }  // namespace splitplan

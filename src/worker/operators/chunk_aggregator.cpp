@@ -9,7 +9,7 @@ namespace {
 
 /// Each combination takes a pass over all rows of a run, which is this much cheaper per row than grouping single rows,
 /// and has a fixed cost of this many rows.
-constexpr double kPassSpeedup = 16;
+constexpr double kPassSpeedup = MaskParts::kMaxCount;
 constexpr double kPassFixedRowCount = 384;
 /// Scattering decodes the rows that fail the filters too, and has a higher cost per chunk and per group than the
 /// aggregation of single rows.
@@ -111,10 +111,7 @@ void ChunkAggregator::PrepareMasks() {
             }
         }
     }
-    combination_masks_.resize(cell_offsets_.size());
-    combination_row_counts_.resize(cell_offsets_.size());
     combination_groups_.resize(cell_offsets_.size());
-    cell_rows_.resize(cell_offsets_.size());
     for (Accumulator& accumulator : accumulators_) {
         if (accumulator.GetDefinition().kind == AccumulatorKind::kList) {
             scattered_accumulators_.push_back(&accumulator);
@@ -196,7 +193,8 @@ void ChunkAggregator::ScatterRows(Accumulator& accumulator, const RunChunk& chun
                              .group_count = groups_.GetGroupCount(),
                              .values = has_values ? evaluator_.GetValues(*definition.argument_slot).data() : nullptr,
                              .passing_rows = chunk.mask,
-                             .included_rows = SelectIncludedRows(definition, chunk)});
+                             .included_rows = SelectIncludedRows(definition, chunk),
+                             .varying_digits = digits_});
 }
 
 void ChunkAggregator::ScatterChunk(const RunChunk& chunk, size_t batch_index, uint32_t first_cell) {
@@ -220,19 +218,19 @@ void ChunkAggregator::ScatterChunk(const RunChunk& chunk, size_t batch_index, ui
 }
 
 void ChunkAggregator::ReduceChunk(const RunChunk& chunk, size_t batch_index, uint32_t first_cell) {
-    const auto combinations = digits_.empty() ? std::span<const uint32_t>() : ComputeCombinations();
-    const std::span cell_rows = DivideChunk(chunk, combinations);
-    for (CellRows& rows : cell_rows) {
-        const uint32_t cell = first_cell + cell_offsets_[rows.combination];
+    DivideChunk(chunk);
+    for (size_t part = 0; part < parts_.count; ++part) {
+        const uint32_t cell = first_cell + cell_offsets_[part_combinations_[part]];
         if (groups_.cell_groups[cell] == kNoMatch) {
-            AddGroup(cell, batch_index, chunk.rows.begin + rows.mask->FindFirstRow());
+            AddGroup(cell, batch_index, chunk.rows.begin + parts_.masks[part].FindFirstRow());
         }
-        combination_groups_[rows.combination] = rows.group = groups_.cell_groups[cell];
-        groups_.row_counts[rows.group] += rows.row_count;
+        combination_groups_[part_combinations_[part]] = part_groups_[part] = groups_.cell_groups[cell];
+        groups_.row_counts[part_groups_[part]] += parts_.row_counts[part];
     }
+    included_slots_ = {};
     for (Accumulator& accumulator : accumulators_) {
         if (accumulator.GetDefinition().kind != AccumulatorKind::kList) {
-            UpdateAccumulator(accumulator, chunk, cell_rows);
+            ReduceParts(accumulator, chunk);
         }
     }
     if (scattered_accumulators_.empty()) {
@@ -241,7 +239,7 @@ void ChunkAggregator::ReduceChunk(const RunChunk& chunk, size_t batch_index, uin
     if (digits_.empty()) {
         std::fill_n(row_groups_.data(), chunk.rows.end - chunk.rows.begin, combination_groups_[0]);
     } else {
-        TranslateCodes(combinations, combination_groups_, row_groups_.data());
+        TranslateCodes(ComputeCombinations(), combination_groups_, row_groups_.data());
     }
 }
 
@@ -254,49 +252,56 @@ std::span<const uint32_t> ChunkAggregator::ComputeCombinations() {
     return combinations;
 }
 
-std::span<ChunkAggregator::CellRows> ChunkAggregator::DivideChunk(const RunChunk& chunk,
-                                                                  std::span<const uint32_t> combinations) {
+void ChunkAggregator::DivideChunk(const RunChunk& chunk) {
     if (digits_.empty()) {
-        cell_rows_[0] = {.mask = &chunk.mask, .row_count = chunk.row_count};
-        return cell_rows_;
+        parts_.count = 1;
+        parts_.masks[0] = chunk.mask;
+        parts_.row_counts[0] = chunk.row_count;
+        part_combinations_[0] = 0;
+        return;
     }
-    DivideMask(combinations, chunk.mask, combination_masks_, combination_row_counts_.data());
-    size_t cell_count = 0;
-    for (uint32_t combination = 0; combination < cell_offsets_.size(); ++combination) {
-        cell_rows_[cell_count] = {.mask = &combination_masks_[combination],
-                                  .row_count = combination_row_counts_[combination],
-                                  .combination = combination};
-        cell_count += combination_row_counts_[combination] > 0 ? 1 : 0;
+    alignas(64) ByteCodeArray bytes;
+    std::span<const uint8_t> combinations(bytes.data(), chunk.rows.end - chunk.rows.begin);
+    if (digits_.size() == 1) {
+        combinations = evaluator_.GetByteCodes(digits_[0].slot);
+    } else {
+        NarrowCodes(ComputeCombinations(), bytes);
     }
-    return std::span(cell_rows_).first(cell_count);
+    DivideMask(combinations, cell_offsets_.size(), chunk.mask, parts_, part_combinations_);
 }
 
-void ChunkAggregator::UpdateAccumulator(Accumulator& accumulator, const RunChunk& chunk,
-                                        std::span<const CellRows> cell_rows) {
+const MaskParts& ChunkAggregator::SelectIncludedParts(const AccumulatorDefinition& definition, const RunChunk& chunk) {
+    const bool ignores_nulls = definition.argument_slot && evaluator_.CanBeNull(*definition.argument_slot);
+    if (!ignores_nulls && !definition.filter_slot) {
+        return parts_;
+    }
+    const std::pair slots(
+        ignores_nulls ? std::optional(pipeline_.GetBatch().GetUncastSlot(*definition.argument_slot)) : std::nullopt,
+        definition.filter_slot);
+    if (std::exchange(included_slots_, slots) != slots) {
+        IntersectParts(parts_, SelectIncludedRows(definition, chunk), included_parts_);
+    }
+    return included_parts_;
+}
+
+void ChunkAggregator::ReduceParts(Accumulator& accumulator, const RunChunk& chunk) {
     const AccumulatorDefinition& definition = accumulator.GetDefinition();
-    const RowMask included_rows = SelectIncludedRows(definition, chunk);
-    const bool includes_all_rows = included_rows.words == chunk.mask.words;
-    for (const CellRows& rows : cell_rows) {
-        RowMask mask;
-        const uint32_t row_count = includes_all_rows ? rows.row_count : IntersectMasks(*rows.mask, included_rows, mask);
-        accumulator.MergeState(rows.group, ReduceRows(definition, includes_all_rows ? *rows.mask : mask, row_count),
-                               rows.row_count - row_count);
-    }
-}
-
-int64_t ChunkAggregator::ReduceRows(const AccumulatorDefinition& definition, const RowMask& mask, uint32_t row_count) {
+    const MaskParts& parts = SelectIncludedParts(definition, chunk);
     const Slot slot = definition.argument_slot.value_or(0);
-    switch (definition.kind) {
-        case AccumulatorKind::kIntegerSum:
-            return evaluator_.SumIntegers(slot, mask, row_count);
-        case AccumulatorKind::kDoubleSum:
-            return std::bit_cast<int64_t>(SumMaskedDoubles(evaluator_.GetValues(slot), mask));
-        case AccumulatorKind::kMinimum:
-            return FindMaskedExtremes(evaluator_.GetValues(slot), mask).minimum;
-        case AccumulatorKind::kMaximum:
-            return FindMaskedExtremes(evaluator_.GetValues(slot), mask).maximum;
-        default:
-            return 0;
+    PartResults states;
+    if (definition.kind == AccumulatorKind::kIntegerSum) {
+        evaluator_.SumIntegers(slot, parts, states);
+    } else if (definition.kind == AccumulatorKind::kDoubleSum) {
+        evaluator_.SumDoubles(slot, parts, states);
+    } else if (definition.kind != AccumulatorKind::kCount) {
+        for (size_t part = 0; part < parts.count; ++part) {
+            const ValueRange extremes = FindMaskedExtremes(evaluator_.GetValues(slot), parts.masks[part]);
+            states[part] = definition.kind == AccumulatorKind::kMinimum ? extremes.minimum : extremes.maximum;
+        }
+    }
+    for (size_t part = 0; part < parts.count; ++part) {
+        accumulator.MergeState(part_groups_[part], definition.kind == AccumulatorKind::kCount ? 0 : states[part],
+                               parts_.row_counts[part] - parts.row_counts[part]);
     }
 }
 

@@ -27,14 +27,6 @@ public:
     void FinishRowGroup() { counter_.FlushCells(); }
 
 private:
-    /// The rows of one chunk that have one cell.
-    struct CellRows {
-        const RowMask* mask = nullptr;
-        uint32_t row_count = 0;
-        uint32_t combination = 0;
-        uint32_t group = 0;
-    };
-
     [[nodiscard]] bool ShouldScatter(const RowSelector::RunStatistics& statistics, double combination_count) const;
     bool BindAccumulator(const AccumulatorDefinition& definition, double row_count);
     void PrepareMasks();
@@ -51,10 +43,11 @@ private:
     void ReduceChunk(const RunChunk& chunk, size_t batch_index, uint32_t first_cell);
     /// Returns each row's index in `cell_offsets_`. Requires a digit.
     std::span<const uint32_t> ComputeCombinations();
-    /// Fills `cell_rows_`, and returns the part that has rows.
-    std::span<CellRows> DivideChunk(const RunChunk& chunk, std::span<const uint32_t> combinations);
-    void UpdateAccumulator(Accumulator& accumulator, const RunChunk& chunk, std::span<const CellRows> cell_rows);
-    int64_t ReduceRows(const AccumulatorDefinition& definition, const RowMask& mask, uint32_t row_count);
+    /// Sets `parts_` and `part_combinations_`.
+    void DivideChunk(const RunChunk& chunk);
+    /// Returns the rows of `parts_` that the aggregate does not ignore.
+    const MaskParts& SelectIncludedParts(const AccumulatorDefinition& definition, const RunChunk& chunk);
+    void ReduceParts(Accumulator& accumulator, const RunChunk& chunk);
 
     using ChunkArray = std::array<uint32_t, RowMask::kMaxRowCount>;
 
@@ -71,10 +64,13 @@ private:
     bool has_scattered_ = false;  ///< In any row group.
     // For masks.
     std::vector<uint32_t> cell_offsets_;  ///< For each combination of `digits_`, its part of the cell.
-    std::vector<RowMask> combination_masks_;
-    std::vector<uint32_t> combination_row_counts_;
     std::vector<uint32_t> combination_groups_;
-    std::vector<CellRows> cell_rows_;
+    MaskParts parts_{};  ///< The rows of the chunk, by cell.
+    MaskParts::Array<uint32_t> part_combinations_{};
+    MaskParts::Array<uint32_t> part_groups_{};
+    MaskParts included_parts_{};
+    /// The nullable argument and the filter that `included_parts_` was computed for.
+    std::pair<std::optional<Slot>, std::optional<Slot>> included_slots_;
     // For scattering.
     CellCounter counter_{groups_};
     std::optional<Slot> counted_sum_slot_;  ///< The argument of the sum that `counter_` computes.

@@ -5,7 +5,6 @@
 #include <limits>
 
 #include "base/fast_path_metrics.hpp"
-#include "containment/execution_guard.hpp"
 
 namespace splitplan {
 namespace {
@@ -58,9 +57,7 @@ void ChunkEvaluator::BindCodes(Slot slot) {
     const DimensionLookup* lookup = selector_.FindVaryingLookup(batch_.GetSourceIndex(slot));
     (lookup != nullptr ? dimension_columns_ : stored_columns_).push_back(&column);
     if (lookup != nullptr && column.has_narrow_codes) {
-        // The array is shared, and counts toward the budget of its relation.
-        ExecutionGuard::RunExempt(
-            [&] { column.code_array = &lookup->input->GetCodeArray(lookup->key_column, *column.storage, scheduler_); });
+        column.code_array = &lookup->GetCodeArray(*column.storage, scheduler_);
         column.key_slot = lookup->key_slot;
         BindCodes(lookup->key_slot);
         if (!std::exchange(has_used_dimension_, true)) {
@@ -175,6 +172,20 @@ std::span<const uint32_t> ChunkEvaluator::GetCodes(Slot stored_slot) {
     return {column.codes.data(), row_count_};
 }
 
+std::span<const uint8_t> ChunkEvaluator::GetByteCodes(Slot stored_slot) {
+    Column& column = GetColumn(stored_slot);
+    if (std::exchange(column.bytes_version, version_) != version_) {
+        column.HasByteCodes() ? UnpackByteCodes(column.packed_codes, chunks_.subspan(batch_index_), column.bytes)
+                              : NarrowCodes(GetCodes(stored_slot), column.bytes);
+    }
+    return {column.bytes.data(), row_count_};
+}
+
+void ChunkEvaluator::MaskCodes(Slot stored_slot, CodeRange range, RowMask& mask) {
+    GetColumn(stored_slot).HasByteCodes() ? MaskCodesInRange(GetByteCodes(stored_slot), range, mask)
+                                          : MaskCodesInRange(GetCodes(stored_slot), range, mask);
+}
+
 const IntegerVector& ChunkEvaluator::ComputeIntegers(Slot slot) {
     Column& column = GetColumn(slot);
     if (std::exchange(column.integers_version, version_) == version_) {
@@ -193,7 +204,10 @@ const IntegerVector& ChunkEvaluator::ComputeIntegers(Slot slot) {
         VectorArray<uint32_t> rows;
         DecodeIntegers(column.packed_codes, column.storage->GetFrame(),
                        SelectRange(chunks_[batch_index_].begin, row_count_, rows), *column.integers);
-    } else if (slot = batch_.GetUncastSlot(slot); !TryDecodeScaledDoubles(slot, *column.integers)) {
+    } else if (const auto scaled_codes = FindScaledCodes(slot)) {
+        DecodeScaledDoubles(*scaled_codes, *column.integers);
+    } else {
+        slot = batch_.GetUncastSlot(slot);
         const auto& operands = batch_.GetOperandSlots(slot);
         EvaluateOperation(*batch_.GetOperation(slot), ComputeIntegers(operands.front()),
                           ComputeIntegers(operands.back()), row_count_, *column.integers);
@@ -201,31 +215,37 @@ const IntegerVector& ChunkEvaluator::ComputeIntegers(Slot slot) {
     return *column.integers;
 }
 
-bool ChunkEvaluator::TryDecodeScaledDoubles(Slot slot, IntegerVector& output) {
+std::optional<ScaledCodes> ChunkEvaluator::FindScaledCodes(Slot slot) {
+    const auto has_opcode = [&](Opcode opcode) {
+        const std::optional<Operation>& operation = batch_.GetOperation(slot);
+        return !GetColumn(slot).is_constant && operation && operation->opcode == opcode;
+    };
     double factor = 1;
-    if (const auto& operands = batch_.GetOperandSlots(slot);
-        batch_.GetOperation(slot)->opcode == Opcode::kMultiplyDoubles) {
+    if (has_opcode(Opcode::kMultiplyDoubles)) {
+        const auto& operands = batch_.GetOperandSlots(slot);
         const size_t factor_index = GetColumn(operands[0]).is_constant ? 0 : 1;
         if (!GetColumn(operands[factor_index]).is_constant) {
-            return false;
+            return std::nullopt;
         }
         factor = std::bit_cast<double>(GetConstant(operands[factor_index]));
         slot = operands[1 - factor_index];
     }
-    const std::optional<Operation>& cast = batch_.GetOperation(slot);
-    if (!cast || cast->opcode != Opcode::kToDouble) {
-        return false;
+    if (!has_opcode(Opcode::kToDouble)) {
+        return std::nullopt;
     }
     const Slot stored_slot = batch_.GetOperandSlots(slot)[0];
     const Column& column = GetColumn(stored_slot);
-    if (column.has_narrow_codes) {
-        DecodeScaledDoubles(GetCodes(stored_slot), column.storage->GetFrame(), cast->constant, factor, output);
+    if (!column.has_narrow_codes) {
+        return std::nullopt;
     }
-    return column.has_narrow_codes;
+    return ScaledCodes{.codes = GetCodes(stored_slot),
+                       .frame = column.storage->GetFrame(),
+                       .divisor = batch_.GetOperation(slot)->constant,
+                       .factor = factor};
 }
 
 void ChunkEvaluator::MaskValidRows(Slot slot, RowMask& mask) {
-    Column& column = GetColumn(slot);
+    const Column& column = GetColumn(slot);
     if (!column.can_be_null) {
         return;
     }
@@ -234,12 +254,8 @@ void ChunkEvaluator::MaskValidRows(Slot slot, RowMask& mask) {
             mask = {};
         }
     } else if (column.storage != nullptr) {
-        if (std::exchange(column.valid_rows_version, version_) != version_) {
-            const auto null_code = static_cast<uint32_t>(column.storage->GetFrame().null_code);
-            column.valid_rows.words.fill(UINT64_MAX);
-            MaskCodesInRange(GetCodes(slot), {.minimum = null_code + 1, .maximum = null_code - 1}, column.valid_rows);
-        }
-        IntersectMasks(mask, column.valid_rows, mask);
+        const auto null_code = static_cast<uint32_t>(column.storage->GetFrame().null_code);
+        MaskCodes(slot, {.minimum = null_code + 1, .maximum = null_code - 1}, mask);
     } else {
         for (const Slot operand : batch_.GetOperandSlots(batch_.GetUncastSlot(slot))) {
             MaskValidRows(operand, mask);
@@ -284,9 +300,8 @@ void ChunkEvaluator::MaskComparison(Slot slot, int64_t true_outcomes, int64_t co
     const uint64_t begin = (true_outcomes & kLessOutcome) != 0 ? 0 : inner_begin;
     const uint64_t end = (true_outcomes & kGreaterOutcome) != 0 ? frame.null_code : inner_end;
     const auto keep_codes = [&](uint64_t first_code, uint64_t end_code) {
-        MaskCodesInRange(GetCodes(stored_slot),
-                         {.minimum = static_cast<uint32_t>(first_code), .maximum = static_cast<uint32_t>(end_code - 1)},
-                         mask);
+        MaskCodes(stored_slot,
+                  {.minimum = static_cast<uint32_t>(first_code), .maximum = static_cast<uint32_t>(end_code - 1)}, mask);
     };
     if (begin >= end) {
         mask = {};
@@ -298,33 +313,42 @@ void ChunkEvaluator::MaskComparison(Slot slot, int64_t true_outcomes, int64_t co
     }
 }
 
-int64_t ChunkEvaluator::SumIntegers(Slot slot, const RowMask& mask, uint32_t row_count) {
-    // Intermediate results can wrap around, but the sum fits.
-    const auto multiply = [](uint64_t left, uint64_t right) { return static_cast<int64_t>(left * right); };
+void ChunkEvaluator::SumIntegers(Slot slot, const MaskParts& parts, PartResults& sums) {
+    // Intermediate results can wrap around, but the sums fit.
+    const auto decode_sums = [&](uint64_t base, uint64_t step) {
+        for (size_t part = 0; part < parts.count; ++part) {
+            sums[part] = static_cast<int64_t>((base * parts.row_counts[part]) + (step * sums[part]));
+        }
+    };
     const Column& column = GetColumn(slot);
     if (column.is_constant) {
-        return multiply(GetConstant(slot), row_count);
+        sums.fill(0);
+        return decode_sums(GetConstant(slot), 0);
     }
     if (column.has_narrow_codes) {
-        FrameOfReference frame = column.storage->GetFrame();
-        frame.base = multiply(frame.base, row_count);
-        return frame.DecodeValue(SumMaskedCodes(GetCodes(slot), column.storage->GetCodeBitWidth(), mask));
+        column.HasByteCodes() ? SumMaskedCodes(GetByteCodes(slot), parts, sums)
+                              : SumMaskedCodes(GetCodes(slot), column.storage->GetCodeBitWidth(), parts, sums);
+        return decode_sums(column.storage->GetFrame().base, column.storage->GetFrame().step);
     }
     slot = batch_.GetUncastSlot(slot);
-    if (!batch_.GetOperation(slot)) {  // A stored column with wide codes.
-        return SumMaskedIntegers(GetValues(slot), mask);
-    }
-    const Operation& operation = *batch_.GetOperation(slot);
+    const std::optional<Operation>& operation = batch_.GetOperation(slot);  // Unset for a column with wide codes.
     const auto& operands = batch_.GetOperandSlots(slot);
-    if (operation.opcode == Opcode::kScale) {
-        return multiply(SumIntegers(operands[0], mask, row_count), operation.constant);
+    if (operation && operation->opcode == Opcode::kScale) {
+        SumIntegers(operands[0], parts, sums);
+        return decode_sums(0, operation->constant);
     }
-    for (size_t index = 0; operation.opcode == Opcode::kMultiply && index < 2; ++index) {
+    for (size_t index = 0; operation && operation->opcode == Opcode::kMultiply && index < 2; ++index) {
         if (GetColumn(operands[index]).is_constant) {
-            return multiply(SumIntegers(operands[1 - index], mask, row_count), GetConstant(operands[index]));
+            SumIntegers(operands[1 - index], parts, sums);
+            return decode_sums(0, GetConstant(operands[index]));
         }
     }
-    return SumMaskedIntegers(GetValues(slot), mask);
+    SumMaskedIntegers(GetValues(slot), parts, sums);
+}
+
+void ChunkEvaluator::SumDoubles(Slot slot, const MaskParts& parts, PartResults& sums) {
+    const auto scaled_codes = FindScaledCodes(slot);
+    scaled_codes ? SumScaledDoubles(*scaled_codes, parts, sums) : SumMaskedDoubles(GetValues(slot), parts, sums);
 }
 
 }  // namespace splitplan

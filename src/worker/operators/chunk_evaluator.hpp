@@ -27,6 +27,8 @@ public:
     void StartChunk(size_t batch_index);
 
     std::span<const uint32_t> GetCodes(Slot stored_slot);
+    /// Requires codes below 256.
+    std::span<const uint8_t> GetByteCodes(Slot stored_slot);
     std::span<const int64_t> GetValues(Slot slot) { return {ComputeIntegers(slot).values.data(), row_count_}; }
     /// Returns the storage of `slot` if GetCodes can read it, or nullptr.
     const EncodedColumn* FindCodedStorage(Slot slot) {
@@ -38,8 +40,9 @@ public:
     void MaskValidRows(Slot slot, RowMask& mask);
     /// Clears the bits of the rows in which the BOOLEAN `slot` is false or NULL.
     void MaskTrueRows(Slot slot, RowMask& mask);
-    /// `mask` has `row_count` rows, none of which is NULL. The sum must not overflow.
-    int64_t SumIntegers(Slot slot, const RowMask& mask, uint32_t row_count);
+    /// No row of `parts` is NULL. The sums must not overflow.
+    void SumIntegers(Slot slot, const MaskParts& parts, PartResults& sums);
+    void SumDoubles(Slot slot, const MaskParts& parts, PartResults& sums);
 
 private:
     struct Column {
@@ -51,18 +54,24 @@ private:
         Slot key_slot = 0;
         PackedArray packed_codes;  ///< Unset with `code_array`.
         uint64_t codes_version = 0;
+        uint64_t bytes_version = 0;
         uint64_t integers_version = 0;
-        uint64_t valid_rows_version = 0;
-        RowMask valid_rows{};
         alignas(64) std::array<uint32_t, RowMask::kMaxRowCount> codes{};
+        alignas(64) ByteCodeArray bytes{};
         std::unique_ptr<IntegerVector> integers;
+
+        /// Returns true if the packed codes unpack to bytes. Requires `storage`.
+        [[nodiscard]] bool HasByteCodes() const {
+            return code_array == nullptr && packed_codes.bit_width <= kMaxByteCodeBitWidth;
+        }
     };
 
     Column& GetColumn(Slot slot) { return *columns_[slot]; }
     Column& AddColumn(Slot slot);
     const IntegerVector& ComputeIntegers(Slot slot);
-    /// Evaluates a stored number that is cast to DOUBLE, or its product with a constant.
-    bool TryDecodeScaledDoubles(Slot slot, IntegerVector& output);
+    /// Matches a stored number that is cast to DOUBLE, or its product with a constant.
+    std::optional<ScaledCodes> FindScaledCodes(Slot slot);
+    void MaskCodes(Slot stored_slot, CodeRange range, RowMask& mask);
     void PrefetchChunk(size_t batch_index);
     int64_t GetConstant(Slot slot) { return batch_.GetIntegers(slot).values[batch_index_]; }
     /// Keeps the rows whose comparison with `constant` has one of `true_outcomes`. `slot` is a stored column

@@ -37,6 +37,11 @@ public:
         for (const AccumulatorDefinition& definition : aggregates) {
             accumulators_.emplace_back(batch_, definition);
             has_summaries_ |= definition.summary_slot.has_value();
+            if (definition.summary_kind == SummaryKind::kSet && definition.argument_slot &&
+                pipeline.GetTask().options.use_shared_bitmaps) {
+                set_bitmaps_.emplace_back(&accumulators_.back(),
+                                          SharedBitmaps(pipeline, groups_, *definition.argument_slot));
+            }
         }
         if (pipeline.GetTask().options.use_run_kernels) {
             pipeline.GetSelector().OfferChunks(std::bind_front(&DenseAggregate::TryAcceptChunks, this));
@@ -122,6 +127,11 @@ private:
             sparse_cells_.ClearGroups();
         } else {
             coder_.OrderJoinedDigitsFirst();
+        }
+        if (groups_.GetGroupCount() == 0) {
+            for (auto& [accumulator, bitmaps] : set_bitmaps_) {
+                accumulator->SetSharing(cell_count > 0 && bitmaps.BindDigits(coder_) ? &bitmaps : nullptr);
+            }
         }
         const bool uses_replicas = cell_count_ <= kMaxReplicatedCellCount && !accumulators_.empty() && !has_summaries_;
         replica_count_ = uses_replicas ? kReplicaCount : 1;
@@ -261,6 +271,7 @@ private:
     GroupCoder coder_;
     DenseGroups groups_;
     std::deque<Accumulator> accumulators_;
+    std::vector<std::pair<Accumulator*, SharedBitmaps>> set_bitmaps_;
     ChunkAggregator chunk_aggregator_;
     bool reads_chunks_ = false;
     bool has_read_chunks_ = false;  ///< In any row group.

@@ -76,6 +76,18 @@ void GroupCoder::OrderJoinedDigitsFirst() {
                                   [&](const auto& entry) { return !pipeline_.IsScannedColumn(entry.first.slot); });
 }
 
+std::vector<GroupCoder::Digit> GroupCoder::ListCodeDigits() const {
+    std::vector<Digit> digits;
+    for (uint32_t stride = 1; const auto& [dimension, frame] : std::views::reverse(frames_)) {
+        const auto code_count = static_cast<uint32_t>(frame.null_code + 1);
+        if (dimension.bucket_microseconds == 0) {
+            digits.push_back({.slot = dimension.slot, .code_count = code_count, .stride = stride});
+        }
+        stride *= code_count;
+    }
+    return digits;
+}
+
 bool GroupCoder::ListVaryingDigits(std::vector<Digit>& digits) {
     digits.clear();
     uint32_t stride = 1;

@@ -26,6 +26,8 @@ public:
     void OrderJoinedDigitsFirst();
     /// For each row of the batch, multiplies its element of `cells` by the cell count and adds its cell.
     void ComputeCells(uint32_t* cells, std::span<const Digit> omitted_digits = {});
+    /// Lists the dimensions other than time buckets. Each `code_count` includes the code of NULL.
+    [[nodiscard]] std::vector<Digit> ListCodeDigits() const;
     /// Lists the dimensions that are not constant in runs. Returns false if one of them is not a Digit.
     bool ListVaryingDigits(std::vector<Digit>& digits);
 

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "containment/execution_guard.hpp"
 #include "scan/secondary_index.hpp"
 #include "scan/zone_pruning.hpp"
 
@@ -53,6 +54,13 @@ constexpr int kPrefetchedRunCount = 32;
 constexpr double kMaxUsefulPassRate = 0.9;
 
 }  // namespace
+
+const CodeArray& DimensionLookup::GetCodeArray(const EncodedColumn& column, const BuildScheduler& scheduler) const {
+    const CodeArray* array = nullptr;
+    // The array is shared, and counts toward the budget of its relation.
+    ExecutionGuard::RunExempt([&] { array = &input->GetCodeArray(key_column, column, scheduler); });
+    return *array;
+}
 
 RowSelector::RowSelector(ScanBatch& batch, RowGroupCursor& cursor, ScanTask& task)
     : batch_(batch), cursor_(cursor), task_(task) {
@@ -257,11 +265,16 @@ void RowSelector::SplitRunsByKey(uint32_t row_count) {
     }
 }
 
-const DimensionLookup* RowSelector::FindVaryingLookup(size_t source_index) {
+const DimensionLookup* RowSelector::FindLookup(size_t source_index) const {
     const auto lookup = std::ranges::find(lookups_, source_index, &DimensionLookup::source_index);
-    const bool is_varying = lookup != lookups_.end() && FindKeyIds(lookup->key_slot, *lookup->index) == nullptr &&
+    return lookup != lookups_.end() ? &*lookup : nullptr;
+}
+
+const DimensionLookup* RowSelector::FindVaryingLookup(size_t source_index) {
+    const DimensionLookup* lookup = FindLookup(source_index);
+    const bool is_varying = lookup != nullptr && FindKeyIds(lookup->key_slot, *lookup->index) == nullptr &&
                             !IsConstantInRuns(lookup->key_slot);
-    return is_varying ? &*lookup : nullptr;
+    return is_varying ? lookup : nullptr;
 }
 
 bool RowSelector::IsConstantInRuns(Slot slot) {
@@ -306,27 +319,31 @@ RunChunk RowSelector::FilterChunk(std::span<const RowRun> runs) {
     const bool ends_run = chunk.rows.end == runs[0].end && runs.size() > 1;
     const std::array chunk_and_next{chunk.rows, RowRun{.begin = ends_run ? runs[1].begin : chunk.rows.end}};
     alignas(64) VectorArray<uint32_t> codes;
+    alignas(64) ByteCodeArray bytes;
     for (Filter* filter : active_filters_) {
         if (chunk.row_count == 0) {
             break;
         }
         const EncodedColumn& column = batch_.GetStorage(filter->slot);
         const auto range = column.HasNarrowCodes() ? filter->predicate->FindCodeRange() : std::nullopt;
+        const bool has_bytes = !range || column.GetCodeBitWidth() <= kMaxByteCodeBitWidth;
         if (range) {
             const PackedArray packed_codes = column.GetCodes(std::span<const RowRun>(&chunk.rows, 1));
             for (const RowRun& run : std::views::take(runs, reads_chunks_.has_value() ? 0 : kPrefetchedRunCount)) {
                 packed_codes.PrefetchValues(run.begin, std::min(run.end, run.begin + RowMask::kMaxRowCount));
             }
-            UnpackFirstRun(packed_codes, chunk_and_next, codes.data());
+            has_bytes ? UnpackByteCodes(packed_codes, chunk_and_next, bytes)
+                      : UnpackFirstRun(packed_codes, chunk_and_next, codes.data());
         } else {
             VectorArray<uint32_t> indexes;
             const RowSelection selection = SelectRange(chunk.rows.begin, length, codes);
             const size_t count = filter->predicate->SelectRows(column, selection, indexes.data());
-            std::fill_n(codes.data(), length, kNoMatch);
-            std::for_each_n(indexes.data(), count, [&](uint32_t index) { codes[index] = 0; });
+            std::fill_n(bytes.data(), length, 1);
+            std::for_each_n(indexes.data(), count, [&](uint32_t index) { bytes[index] = 0; });
         }
         filter->tested_row_count += chunk.row_count;
-        chunk.row_count = MaskCodesInRange({codes.data(), length}, range.value_or(CodeRange{}), chunk.mask);
+        chunk.row_count = has_bytes ? MaskCodesInRange({bytes.data(), length}, range.value_or(CodeRange{}), chunk.mask)
+                                    : MaskCodesInRange({codes.data(), length}, *range, chunk.mask);
         filter->passed_row_count += chunk.row_count;
     }
     return chunk;

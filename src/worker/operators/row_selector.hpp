@@ -23,6 +23,9 @@ struct DimensionLookup {
     const InputRelation* input = nullptr;
     uint32_t key_column = 0;
     const KeyIndex* index = nullptr;
+
+    /// `column` must belong to `input` and have narrow codes.
+    [[nodiscard]] const CodeArray& GetCodeArray(const EncodedColumn& column, const BuildScheduler& scheduler) const;
 };
 
 /// The filter that selects the fewest rows through a run index supplies the candidates. The others test them, in
@@ -65,7 +68,9 @@ public:
     [[nodiscard]] const uint32_t* FindKeyIds(Slot slot, const KeyIndex& index) const;
 
     void AddDimensionLookup(const DimensionLookup& lookup) { lookups_.push_back(lookup); }
-    /// Returns the lookup that supplies `source_index` if its key varies within the runs of the row group, or nullptr.
+    /// Returns the lookup that supplies `source_index`, or nullptr.
+    [[nodiscard]] const DimensionLookup* FindLookup(size_t source_index) const;
+    /// Returns nullptr also if the lookup's key is constant in the runs of the row group.
     const DimensionLookup* FindVaryingLookup(size_t source_index);
 
     /// Takes the place of StartRowGroup.

@@ -128,6 +128,7 @@ ScanOptions GetScanOptions(const PassRunner& runner) {
             .use_dimension_arrays = !runner.IsDisabled("dimension_arrays"),
             .use_row_group_constants = !runner.IsDisabled("row_group_constants"),
             .use_scatter_kernels = !runner.IsDisabled("scatter_kernels"),
+            .use_shared_bitmaps = !runner.IsDisabled("shared_bitmaps"),
             .use_shared_groups = !runner.IsDisabled("shared_groups"),
             .use_summary_arrays = !runner.IsDisabled("summary_arrays")};
 }

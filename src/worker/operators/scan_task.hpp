@@ -26,6 +26,7 @@ struct ScanOptions {
     bool use_dimension_arrays = true;
     bool use_row_group_constants = true;
     bool use_scatter_kernels = true;
+    bool use_shared_bitmaps = true;
     bool use_shared_groups = true;
     bool use_summary_arrays = true;
 };

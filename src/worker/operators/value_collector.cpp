@@ -35,7 +35,7 @@ void WriteIntegerLists(const int64_t* values, size_t list_count, const std::func
 }
 
 void ValueCollector::AddValues(const uint32_t* groups, std::span<const int64_t> values, ValueRange range,
-                               size_t group_count) {
+                               size_t group_count, std::optional<uint32_t> common_group) {
     added_value_count_ += values.size();
     range = UniteRanges(range, list_range_.value_or(range));
     if (!summary_kind_ || !TryReserveArray(range, group_count)) {
@@ -44,9 +44,12 @@ void ValueCollector::AddValues(const uint32_t* groups, std::span<const int64_t> 
         list_range_ = range;
         return;
     }
-    UpdateArray(groups, values);
+    UpdateArray(groups, values, common_group);
     for (size_t index = 0; index < values_.size(); index += kVectorSize) {
-        UpdateArray(&value_groups_[index], {&values_[index], std::min(kVectorSize, values_.size() - index)});
+        const size_t count = std::min(kVectorSize, values_.size() - index);
+        VectorArray<uint32_t> list_groups;  // The kernels read whole SIMD vectors.
+        std::copy_n(&value_groups_[index], count, list_groups.data());
+        UpdateArray(list_groups.data(), {&values_[index], count}, std::nullopt);
     }
     values_.clear();
     value_groups_.clear();
@@ -73,35 +76,52 @@ bool ValueCollector::TryReserveArray(ValueRange range, size_t group_count) {
     if (words_per_group > std::min(kMaxWordCount, kMaxWordsPerValue * added_value_count_) / group_count) {
         return false;
     }
-    const size_t word_count = SummaryArray::kIgnoredWordCount + (group_count * words_per_group);
-    if (array_group_count_ > 0 && words_per_group != words_per_group_) {
+    size_t row_count = group_count;
+    if (sharing_ != nullptr) {
+        sharing_->AssignBitmaps();
+        row_count = sharing_->GetBitmapCount();
+    }
+    const size_t word_count = SummaryArray::kIgnoredWordCount + (row_count * words_per_group);
+    if (array_row_count_ > 0 && words_per_group != words_per_group_) {
         std::vector<uint64_t> new_words(word_count);
         uint64_t* output = &new_words[SummaryArray::kIgnoredWordCount + (first_word_ - words.minimum)];
-        for (size_t group = 0; group < array_group_count_; ++group) {
-            std::ranges::copy(GetWords(group), output + (group * words_per_group));
+        for (size_t row = 0; row < array_row_count_; ++row) {
+            std::ranges::copy(GetWords(row), output + (row * words_per_group));
         }
         words_.swap(new_words);
     }
     words_.resize(word_count);
     first_word_ = words.minimum;
     words_per_group_ = words_per_group;
+    array_row_count_ = row_count;
     array_group_count_ = group_count;
     if (!std::exchange(has_used_array_, true)) {
         CountFastPathUse("summary_arrays");
+        if (sharing_ != nullptr) {
+            CountFastPathUse("shared_bitmaps");
+        }
     }
     return true;
 }
 
-void ValueCollector::UpdateArray(const uint32_t* groups, std::span<const int64_t> values) {
-    const SummaryArray array{.words = words_.data(),
-                             .base = first_word_ << GetWordShift(),
-                             .stride = static_cast<uint32_t>(words_per_group_ << GetWordShift())};
+void ValueCollector::UpdateArray(const uint32_t* groups, std::span<const int64_t> values,
+                                 std::optional<uint32_t> common_group) {
+    SummaryArray array{.words = words_.data(),
+                       .base = first_word_ << GetWordShift(),
+                       .stride = static_cast<uint32_t>(words_per_group_ << GetWordShift())};
+    alignas(64) VectorArray<uint32_t> bitmaps;
+    if (common_group) {
+        array.base -= int64_t{std::exchange(array.stride, 0)} * sharing_->AssignBitmaps()[*common_group];
+    } else if (sharing_ != nullptr) {
+        TranslateCodes({groups, values.size()}, sharing_->AssignBitmaps(), bitmaps.data());
+        groups = bitmaps.data();
+    }
     (summary_kind_ == SummaryKind::kSet ? SetValueBits : CountValues)(values, groups, array);
 }
 
-std::span<const uint64_t> ValueCollector::GetWords(size_t group) const {
-    return group < array_group_count_
-               ? std::span(words_).subspan(SummaryArray::kIgnoredWordCount + (group * words_per_group_),
+std::span<const uint64_t> ValueCollector::GetWords(size_t array_row) const {
+    return array_row < array_row_count_
+               ? std::span(words_).subspan(SummaryArray::kIgnoredWordCount + (array_row * words_per_group_),
                                            words_per_group_)
                : std::span<const uint64_t>();
 }
@@ -129,21 +149,35 @@ void ValueCollector::WriteLists(size_t first_group, size_t count, duckdb::Vector
         output);
 }
 
+void ValueCollector::WriteSets(size_t first_group, size_t count, duckdb::Vector& output) const {
+    std::vector<uint64_t> group_words;
+    size_t element_count = 0;
+    for (size_t group = first_group; group < first_group + count; ++group) {
+        SetBitmap bitmap{.first_word = first_word_};
+        if (sharing_ == nullptr) {
+            bitmap.words = GetWords(group);
+        } else if (group < array_group_count_) {
+            const auto shared_words = GetWords(sharing_->AssignBitmaps()[group]);
+            group_words.assign(shared_words.begin(), shared_words.end());
+            sharing_->KeepGroupValues(group, first_word_, group_words);
+            bitmap.words = group_words;
+        }
+        const SetBitmapEncoder encoder(bitmap);
+        duckdb::ListVector::GetData(output)[group - first_group] = {element_count, encoder.GetLength()};
+        duckdb::ListVector::Reserve(output, element_count + encoder.GetLength());
+        encoder.WriteList(duckdb::FlatVector::GetData<int64_t>(duckdb::ListVector::GetEntry(output)) + element_count);
+        element_count += encoder.GetLength();
+        duckdb::ListVector::SetListSize(output, element_count);
+    }
+}
+
 void ValueCollector::WriteSummaries(size_t first_group, size_t count, duckdb::Vector& output) const {
     if (first_group >= array_group_count_) {
         duckdb::FlatVector::Validity(output).SetAllInvalid(count);
         return;
     }
     if (summary_kind_ == SummaryKind::kSet) {
-        std::vector<SetBitmapEncoder> encoders;
-        for (size_t group = first_group; group < first_group + count; ++group) {
-            encoders.emplace_back(SetBitmap{.first_word = first_word_, .words = GetWords(group)});
-        }
-        int64_t* elements = AllocateLists(count, [&](size_t index) { return encoders[index].GetLength(); }, output);
-        for (const SetBitmapEncoder& encoder : encoders) {
-            elements = encoder.WriteList(elements);
-        }
-        return;
+        return WriteSets(first_group, count, output);
     }
     const auto get_length = [&](size_t index) {
         const auto counts = GetWords(first_group + index);
@@ -168,6 +202,7 @@ void ValueCollector::ClearGroups() {
     list_range_.reset();
     words_.clear();
     words_per_group_ = 0;
+    array_row_count_ = 0;
     array_group_count_ = 0;
 }
 

@@ -7,7 +7,7 @@
 
 #include "plan/set_encoding.hpp"
 #include "plan/value_summaries.hpp"
-#include "scan/kernels.hpp"
+#include "worker/operators/shared_bitmaps.hpp"
 
 namespace splitplan {
 
@@ -26,9 +26,13 @@ public:
     /// Without `summary_kind`, it only has lists.
     explicit ValueCollector(std::optional<SummaryKind> summary_kind) : summary_kind_(summary_kind) {}
 
+    /// Requires a set without values. `sharing` can be nullptr.
+    void SetSharing(SharedBitmaps* sharing) { sharing_ = sharing; }
+    [[nodiscard]] const SharedBitmaps* GetSharing() const { return sharing_; }
     /// Ignores the values whose group is kNoMatch. The others must lie in `range`, and their groups below
-    /// `group_count`.
-    void AddValues(const uint32_t* groups, std::span<const int64_t> values, ValueRange range, size_t group_count);
+    /// `group_count`. If `common_group` is set, they all share its bitmap.
+    void AddValues(const uint32_t* groups, std::span<const int64_t> values, ValueRange range, size_t group_count,
+                   std::optional<uint32_t> common_group);
     /// Returns true if the lists have reached their share of the task's memory.
     [[nodiscard]] bool IsFull() const { return values_.size() >= kMaxWordCount; }
     /// Returns true if keeping the groups for further rows can pay: the lists are short enough to become an array.
@@ -47,11 +51,13 @@ private:
     [[nodiscard]] int GetWordShift() const { return summary_kind_ == SummaryKind::kSet ? 6 : 0; }
     /// Extends the array to `range` and `group_count`, unless it would be too large.
     bool TryReserveArray(ValueRange range, size_t group_count);
-    void UpdateArray(const uint32_t* groups, std::span<const int64_t> values);
-    /// Returns no words for a group that the array does not have.
-    [[nodiscard]] std::span<const uint64_t> GetWords(size_t group) const;
+    void UpdateArray(const uint32_t* groups, std::span<const int64_t> values, std::optional<uint32_t> common_group);
+    /// Returns no words for a row that the array does not have.
+    [[nodiscard]] std::span<const uint64_t> GetWords(size_t array_row) const;
+    void WriteSets(size_t first_group, size_t count, duckdb::Vector& output) const;
 
     std::optional<SummaryKind> summary_kind_;
+    SharedBitmaps* sharing_ = nullptr;  ///< If set, the rows of the array are its bitmaps, and otherwise the groups.
     uint64_t added_value_count_ = 0;
     bool has_used_array_ = false;  ///< For any groups.
     // The lists.
@@ -64,7 +70,8 @@ private:
     std::vector<uint64_t> words_;
     int64_t first_word_ = 0;  ///< The first value of a group, shifted by GetWordShift.
     uint64_t words_per_group_ = 0;
-    size_t array_group_count_ = 0;
+    size_t array_row_count_ = 0;
+    size_t array_group_count_ = 0;  ///< Later groups have no values in the array.
 };
 
 }  // namespace splitplan

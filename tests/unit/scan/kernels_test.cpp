@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <hwy/targets.h>
 
+#include <map>
 #include <random>
 
 #include "scan/arithmetic.hpp"
@@ -25,57 +26,120 @@ protected:
     VectorArray<uint32_t> output{};
 };
 
-TEST_P(KernelsTest, ReducesMaskedRows) {
+TEST_P(KernelsTest, MasksRowsAndFindsTheirExtremes) {
     for (uint32_t iteration = 0; iteration < 256; ++iteration) {
         const uint32_t bit_width = 1 + (iteration % 32);
         const uint32_t count = iteration < 64 ? RowMask::kMaxRowCount : random() % RowMask::kMaxRowCount;
         const auto draw_code = [&] { return static_cast<uint32_t>(random() >> (64 - bit_width)); };
         std::ranges::generate(rows, draw_code);
         IntegerVector integers;
-        VectorArray<int64_t> doubles;
         std::ranges::generate(integers.values, [&] { return static_cast<int64_t>(random() % 9) - 4; });
         const CodeRange range{.minimum = draw_code(), .maximum = draw_code()};
         std::vector<uint32_t> expected_rows;
-        uint64_t code_sum = 0;
-        int64_t integer_sum = 0;
         std::pair extremes{INT64_MAX, INT64_MIN};
-        doubles.fill(std::bit_cast<int64_t>(std::numeric_limits<double>::quiet_NaN()));
         for (uint32_t index = 0; index < count; ++index) {
             const int64_t value = integers.values[index];
             if (value != 0 && rows[index] - range.minimum <= range.maximum - range.minimum) {
                 expected_rows.push_back(index);
-                code_sum += rows[index];
-                integer_sum += value;
                 extremes = {std::min(extremes.first, value), std::max(extremes.second, value)};
-                doubles[index] = std::bit_cast<int64_t>(static_cast<double>(value));
             }
         }
         RowMask mask = RowMask::SelectFirstRows(count);
         MaskTrueValues(integers, count, mask);
         ASSERT_EQ(MaskCodesInRange({rows.data(), count}, range, mask), expected_rows.size());
-        ASSERT_EQ(IntersectMasks(mask, RowMask::SelectFirstRows(RowMask::kMaxRowCount), mask), expected_rows.size());
         ASSERT_TRUE(expected_rows.empty() || mask.FindFirstRow() == expected_rows[0]);
-        ASSERT_EQ(SumMaskedCodes({rows.data(), count}, bit_width, mask), code_sum);
-        ASSERT_EQ(SumMaskedIntegers({integers.values.data(), count}, mask), integer_sum);
-        ASSERT_EQ(SumMaskedDoubles({doubles.data(), count}, mask), integer_sum);
         const auto [minimum, maximum] = FindMaskedExtremes({integers.values.data(), count}, mask);
         ASSERT_EQ(std::pair(minimum, maximum), extremes);
     }
 }
 
-TEST_P(KernelsTest, DividesAMaskByCode) {
-    for (uint32_t count = 1; count <= RowMask::kMaxRowCount; count += 31) {
-        std::ranges::generate(rows, [&] { return (random() % 20) + (256 * (random() % 2)); });
+TEST_P(KernelsTest, SumsEachPartOfADividedMask) {
+    for (uint32_t iteration = 0; iteration < 256; ++iteration) {
+        const uint32_t bit_width = 1 + (iteration % 32);
+        const uint32_t count = iteration < 64 ? RowMask::kMaxRowCount : random() % RowMask::kMaxRowCount;
+        const uint32_t code_count = 1 + (random() % MaskParts::kMaxCount);
+        std::ranges::generate(output, [&] { return (random() % 20) + (256 * (random() % 2)); });
+        std::ranges::generate(rows, [&] { return random() >> (64 - bit_width); });
         RowMask mask = RowMask::SelectFirstRows(count);
-        std::ranges::for_each(mask.words, [&](uint64_t& word) { word &= random(); });
-        std::vector<RowMask> parts(1 + (random() % 16));
-        DivideMask({rows.data(), count}, mask, parts, output.data());
-        for (uint32_t code = 0; code < parts.size(); ++code) {
-            RowMask expected = mask;
-            EXPECT_EQ(output[code],
-                      MaskCodesInRange({rows.data(), count}, {.minimum = code, .maximum = code}, expected));
-            EXPECT_EQ(parts[code].words, expected.words);
+        RowMask included_rows{};
+        std::ranges::for_each(mask.words, [&](uint64_t& word) { word &= random() | random(); });
+        std::ranges::generate(included_rows.words, [&] { return random() | random(); });
+        ByteCodeArray bytes{};
+        NarrowCodes({output.data(), count}, bytes);
+        MaskParts all_parts{};
+        MaskParts parts{};
+        MaskParts::Array<uint32_t> part_codes{};
+        DivideMask({bytes.data(), count}, code_count, mask, all_parts, part_codes);
+        IntersectParts(all_parts, included_rows, parts);
+
+        struct Totals {
+            uint32_t row_count = 0;
+            uint32_t included_row_count = 0;
+            int64_t code_sum = 0;
+            int64_t byte_sum = 0;
+        };
+        std::map<uint32_t, Totals> expected;
+        VectorArray<int64_t> integers{};
+        VectorArray<int64_t> doubles;
+        doubles.fill(std::bit_cast<int64_t>(std::numeric_limits<double>::quiet_NaN()));
+        for (uint32_t index = 0; index < count; ++index) {
+            integers[index] = -int64_t{rows[index]};
+            bytes[index] = rows[index];
+            if (output[index] >= code_count || (mask.words[index / 64] >> (index % 64) & 1) == 0) {
+                continue;
+            }
+            Totals& totals = expected[output[index]];
+            ++totals.row_count;
+            if ((included_rows.words[index / 64] >> (index % 64) & 1) != 0) {
+                ++totals.included_row_count;
+                totals.code_sum += rows[index];
+                totals.byte_sum += bytes[index];
+                doubles[index] = std::bit_cast<int64_t>(static_cast<double>(rows[index]));
+            }
         }
+        std::array<PartResults, 5> sums{};
+        SumMaskedCodes({rows.data(), count}, bit_width, parts, sums[0]);
+        SumMaskedCodes({bytes.data(), count}, parts, sums[1]);
+        SumMaskedIntegers({integers.data(), count}, parts, sums[2]);
+        SumMaskedDoubles({doubles.data(), count}, parts, sums[3]);
+        SumScaledDoubles({.codes = {rows.data(), count}, .frame = {.step = 3}, .divisor = 4, .factor = 8}, parts,
+                         sums[4]);
+        ASSERT_EQ(parts.count, expected.size());
+        for (size_t part = 0; part < parts.count; ++part) {
+            const Totals& totals = expected.at(part_codes[part]);
+            ASSERT_EQ(all_parts.row_counts[part], totals.row_count);
+            ASSERT_EQ(parts.row_counts[part], totals.included_row_count);
+            ASSERT_EQ(sums[0][part], totals.code_sum);
+            ASSERT_EQ(sums[1][part], totals.byte_sum);
+            ASSERT_EQ(sums[2][part], -totals.code_sum);
+            ASSERT_EQ(std::bit_cast<double>(sums[3][part]), totals.code_sum);
+            ASSERT_EQ(std::bit_cast<double>(sums[4][part]), 6 * totals.code_sum);
+        }
+    }
+}
+
+TEST_P(KernelsTest, UnpacksAndMasksByteCodes) {
+    for (uint32_t iteration = 0; iteration < 256; ++iteration) {
+        const uint32_t bit_width = 1 + (iteration % kMaxByteCodeBitWidth);
+        const uint32_t begin = random() % 100;
+        const uint32_t count = iteration < 16 ? RowMask::kMaxRowCount : 1 + (random() % RowMask::kMaxRowCount);
+        const auto draw_code = [&] { return static_cast<uint32_t>(random() >> (64 - bit_width)); };
+        std::vector<uint64_t> codes(begin + count);
+        std::ranges::generate(codes, draw_code);
+        std::vector<uint8_t> packed_bytes(PackedArray::GetByteCount(codes.size(), bit_width));
+        BitPacker(packed_bytes.data(), bit_width).AppendValues(codes);
+        ByteCodeArray bytes{};
+        UnpackByteCodes({.bytes = packed_bytes.data(), .bit_width = bit_width},
+                        std::array{RowRun{.begin = begin, .end = begin + count}}, bytes);
+        ASSERT_THAT(std::span(bytes).first(count), ElementsAreArray(std::span(codes).subspan(begin)));
+
+        std::ranges::copy(bytes, rows.begin());
+        const CodeRange range{.minimum = draw_code(), .maximum = draw_code()};
+        RowMask mask = RowMask::SelectFirstRows(count);
+        RowMask expected = mask;
+        ASSERT_EQ(MaskCodesInRange({bytes.data(), count}, range, mask),
+                  MaskCodesInRange({rows.data(), count}, range, expected));
+        ASSERT_EQ(mask.words, expected.words);
     }
 }
 
@@ -88,7 +152,16 @@ TEST_P(KernelsTest, RoundsScaledDoublesLikeADivision) {
             const double factor = iteration % 2 == 0 ? 1 : static_cast<double>(random() % 2000) / -1000;
             std::ranges::generate(rows, [&] { return (random() % UINT32_MAX) >> (iteration % 32); });
             IntegerVector doubles;
-            DecodeScaledDoubles({rows.data(), RowMask::kMaxRowCount}, frame, divisor, factor, doubles);
+            const ScaledCodes input{
+                .codes = {rows.data(), RowMask::kMaxRowCount}, .frame = frame, .divisor = divisor, .factor = factor};
+            DecodeScaledDoubles(input, doubles);
+            // A fused multiply-add would not round the second product, which shares its SIMD lane with the first.
+            MaskParts parts{.count = 1};
+            parts.masks[0].words[0] = parts.masks[0].words[1] = 1;
+            PartResults sums{};
+            SumScaledDoubles(input, parts, sums);
+            ASSERT_EQ(std::bit_cast<double>(sums[0]),
+                      std::bit_cast<double>(doubles.values[0]) + std::bit_cast<double>(doubles.values[64]));
             for (size_t index = 0; index < RowMask::kMaxRowCount; ++index) {
                 const auto value = static_cast<double>(frame.DecodeValue(rows[index]));
                 ASSERT_EQ(doubles.values[index], std::bit_cast<int64_t>(value / static_cast<double>(divisor) * factor));

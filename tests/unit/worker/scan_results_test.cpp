@@ -313,6 +313,26 @@ TEST_P(RunKernelsTest, ComputesSummariesByDimension) {
     }
 }
 
+/// The keys span several blocks of a bitmap and exceed the dimension's on both sides. `wide` needs 32-bit codes.
+TEST_P(RunKernelsTest, CountsTheKeysOfADimensionByItsColumns) {
+    RegisterSummaryFunctions(*database.instance);
+    RunSql(reference, R"(
+        CREATE TABLE visits AS SELECT *, nullif(hash(id) % 5000, 77)::INTEGER - 1500 AS person FROM runs;
+        CREATE TABLE people AS SELECT (range - 1301)::INTEGER AS person, nullif(range % 5, 3) AS narrow,
+                                      if(range % 2 = 0, 0, 301 - range % 4) AS wide, 'p' || range % 3 AS name
+                               FROM range(4000) WHERE range % 11 > 0)");
+    harness = std::make_unique<ScanHarness>(database, "visits", 30000, 6000);
+    for (const char* join : {"JOIN", "LEFT JOIN"}) {
+        const auto source =
+            std::format("FROM visits f JOIN plans b USING ({}) {} people d ON d.person = f.person", GetSortKey(), join);
+        for (const char* keys : {"d.narrow", "b.flag, d.wide", "d.name, b.flag, d.narrow", "f.flag, upper(d.name)"}) {
+            ExpectCorrectSummaries(keys, "f.person", "", source);
+            ExpectCorrectSummaries(keys, "f.person", "FILTER (f.v > 0)", source);
+            ExpectCorrectSummaries(keys, "f.person", "", source, {.use_run_kernels = false});
+        }
+    }
+}
+
 TEST_P(RunKernelsTest, MergesBitmapsOfDistantRanges) {
     RegisterSummaryFunctions(*database.instance);
     for (const char* offset : {"0", "id // 6000 * -3000", "id // 6000 * 1000000000",
