@@ -19,6 +19,7 @@ public:
     BatchStorage(std::filesystem::path spill_directory, uint64_t memory_capacity_bytes,
                  uint64_t disk_capacity_bytes = UINT64_MAX);
 
+    [[nodiscard]] const std::filesystem::path& GetSpillDirectory() const { return spill_directory_; }
     [[nodiscard]] uint64_t GetMemoryBytes() const { return memory_bytes_; }
     [[nodiscard]] uint64_t GetSpilledBytes() const { return spilled_bytes_; }
     /// Returns true if `byte_count` more bytes fit in memory, or leave half of the disk capacity unused and as much of

@@ -26,6 +26,8 @@ public:
     void AppendChunk(duckdb::DataChunk& chunk);
     void AppendRows(duckdb::DataChunk& chunk, std::span<const uint32_t> rows);
     [[nodiscard]] uint64_t GetRowCount() const;
+    /// Returns the unencoded size of the pending rows.
+    [[nodiscard]] uint64_t GetByteCount() const;
     /// Returns true once the pending rows take about 1 MiB; the caller must then call FinishBatch.
     [[nodiscard]] bool IsFull() const;
     /// Returns the pending rows as one batch and starts the next.

@@ -1,4 +1,4 @@
-// Decodes the format that batch_encoder.cpp describes.
+// Decodes the format that batch_encoder.cpp describes, and that of tuple_batch.hpp.
 
 #include <utf8proc_wrapper.hpp>
 
@@ -10,6 +10,7 @@
 #include "bridge/byte_stream.hpp"
 #include "bridge/column_layout.hpp"
 #include "bridge/string_construction.hpp"
+#include "bridge/tuple_batch.hpp"
 
 namespace splitplan {
 namespace {
@@ -277,6 +278,7 @@ uint32_t ReadBatchRowCount(std::string_view batch) {
 
 struct BatchDecoder::State {
     std::vector<ColumnReader> columns;
+    std::optional<TupleBatchReader> tuples;  ///< Replaces `columns` and `rows`.
     std::vector<uint32_t> rows;
     uint32_t remaining_row_count = 0;
 };
@@ -285,14 +287,18 @@ BatchDecoder::BatchDecoder(const duckdb::vector<duckdb::LogicalType>& types, std
     : state_(std::make_unique<State>()) {
     ByteStreamReader reader(batch);
     const uint32_t row_count = state_->remaining_row_count = ReadRowCount(reader);
-    state_->columns.reserve(types.size());
-    for (const auto& type : types) {
-        state_->columns.emplace_back(type, row_count, reader);
+    if (reader.TryReadTupleMode()) {
+        state_->tuples.emplace(types, row_count, reader);
+    } else {
+        state_->columns.reserve(types.size());
+        for (const auto& type : types) {
+            state_->columns.emplace_back(type, row_count, reader);
+        }
+        AppendIndexRange(state_->rows, 0, std::min<uint32_t>(row_count, STANDARD_VECTOR_SIZE));
     }
     if (reader.GetRemainingBytes() > 0) {
         throw Error(ErrorCode::kInvalidBatch, "batch has {} bytes after its last column", reader.GetRemainingBytes());
     }
-    AppendIndexRange(state_->rows, 0, std::min<uint32_t>(row_count, STANDARD_VECTOR_SIZE));
 }
 
 BatchDecoder::BatchDecoder(BatchDecoder&&) noexcept = default;
@@ -300,14 +306,16 @@ BatchDecoder::~BatchDecoder() = default;
 
 bool BatchDecoder::ReadChunk(duckdb::DataChunk& chunk) {
     chunk.Reset();
-    const auto rows =
-        std::span(state_->rows).first(std::min<size_t>(state_->remaining_row_count, STANDARD_VECTOR_SIZE));
-    for (size_t index = 0; index < state_->columns.size(); ++index) {
-        state_->columns[index].ReadRows(chunk.data[index], rows);
+    const size_t row_count = std::min<size_t>(state_->remaining_row_count, STANDARD_VECTOR_SIZE);
+    if (state_->tuples) {
+        state_->tuples->ReadRows(row_count, chunk);
     }
-    chunk.SetCardinality(rows.size());
-    state_->remaining_row_count -= rows.size();
-    return !rows.empty();
+    for (size_t index = 0; index < state_->columns.size(); ++index) {
+        state_->columns[index].ReadRows(chunk.data[index], std::span(state_->rows).first(row_count));
+    }
+    chunk.SetCardinality(row_count);
+    state_->remaining_row_count -= row_count;
+    return row_count > 0;
 }
 
 }  // namespace splitplan

@@ -265,6 +265,8 @@ void BatchEncoder::AppendRows(duckdb::DataChunk& chunk, std::span<const uint32_t
 
 uint64_t BatchEncoder::GetRowCount() const { return state_->row_count; }
 
+uint64_t BatchEncoder::GetByteCount() const { return state_->GetByteCount(); }
+
 bool BatchEncoder::IsFull() const {
     return state_->row_count >= kFullBatchRows || state_->GetByteCount() >= kFullBatchBytes;
 }

@@ -15,6 +15,7 @@ constexpr char kRepeatedMode = 1;
 constexpr char kZstdMode = 2;
 constexpr char kTransformMode = 3;
 constexpr char kDictionaryMode = 4;
+constexpr char kTupleMode = 5;
 constexpr size_t kMinZstdBytes = 64;
 constexpr size_t kMaxWidth = 16;
 constexpr size_t kBlockValueCount = 2048;
@@ -129,6 +130,10 @@ void ByteStreamWriter::WriteDictionarySize(uint8_t entry_count) {
 std::optional<uint8_t> ByteStreamReader::TryReadDictionarySize() {
     return input_.starts_with(kDictionaryMode) ? std::optional<uint8_t>(ConsumeInput(2).back()) : std::nullopt;
 }
+
+void ByteStreamWriter::WriteTupleMode() { output_ += kTupleMode; }
+
+bool ByteStreamReader::TryReadTupleMode() { return input_.starts_with(kTupleMode) && !ConsumeInput(1).empty(); }
 
 void ByteStreamWriter::WriteTransform(const ValueTransform& transform) {
     const auto decimal_code = static_cast<char>(transform.decimal_count ? *transform.decimal_count + 1 : 0);

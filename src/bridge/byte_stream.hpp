@@ -24,6 +24,8 @@ public:
     /// `width` is 1, 2, 4, 8 or 16. It can overwrite `values`.
     void WriteValues(std::span<char> values, size_t width, bool is_double);
     void WriteDictionarySize(uint8_t entry_count);
+    /// Announces the format of tuple_batch.hpp.
+    void WriteTupleMode();
     std::string TakeOutput() { return std::move(output_); }
 
 private:
@@ -71,13 +73,15 @@ public:
     ValueArray ReadValues(uint64_t value_count, size_t width);
     /// Returns nullopt, without consuming input, unless WriteDictionarySize wrote the next bytes.
     std::optional<uint8_t> TryReadDictionarySize();
+    /// Returns false, without consuming input, unless WriteTupleMode wrote the next byte.
+    bool TryReadTupleMode();
+    std::string_view ConsumeInput(size_t byte_count);
     [[nodiscard]] size_t GetRemainingBytes() const { return input_.size(); }
 
 private:
     void CountDecodedBytes(uint64_t byte_count);
     ValueTransform ReadTransform(size_t width);
     void DecodeStream(char* output, size_t byte_count);
-    std::string_view ConsumeInput(size_t byte_count);
 
     std::string_view input_;
     uint64_t decoded_bytes_ = 0;

@@ -20,16 +20,23 @@ public:
         const size_t code_count = codes_.size();
         codes_.resize(code_count + indexes.size());
         for (char* output = codes_.data() + code_count; const uint32_t index : indexes) {
-            uint8_t& slot = FindSlot(strings[index]);
-            if (slot == 0) [[unlikely]] {
-                if (!strings[index].IsInlined() || entries_.size() == UINT8_MAX) {
-                    codes_.resize(code_count);
-                    return false;
-                }
-                entries_.push_back(strings[index]);
-                slot = entries_.size();
+            if (!TryEncodeString(strings[index], *output++)) {
+                codes_.resize(code_count);
+                return false;
             }
-            *output++ = static_cast<char>(slot - 1);
+        }
+        return true;
+    }
+
+    /// Writes the code of each string to `codes` instead of appending it, and 0 where `null_flags`, if set, has a 1.
+    /// Returns false if a string is too long or the dictionary is full.
+    bool TryEncodeStrings(std::span<const duckdb::string_t> strings, const uint8_t* null_flags, int64_t* codes) {
+        for (size_t index = 0; index < strings.size(); ++index) {
+            if (null_flags != nullptr && null_flags[index] != 0) {
+                codes[index] = 0;
+            } else if (!TryEncodeString(strings[index], codes[index])) {
+                return false;
+            }
         }
         return true;
     }
@@ -41,6 +48,20 @@ public:
 private:
     using Words = std::array<uint64_t, 2>;
     static constexpr int kSlotBitCount = 10;
+
+    template <typename Code>
+    bool TryEncodeString(duckdb::string_t text, Code& code) {
+        uint8_t& slot = FindSlot(text);
+        if (slot == 0) [[unlikely]] {
+            if (!text.IsInlined() || entries_.size() == UINT8_MAX) {
+                return false;
+            }
+            entries_.push_back(text);
+            slot = entries_.size();
+        }
+        code = static_cast<Code>(slot - 1);
+        return true;
+    }
 
     /// Returns the slot that holds `text`, or the empty slot for it.
     uint8_t& FindSlot(duckdb::string_t text) {

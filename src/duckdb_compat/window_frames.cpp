@@ -159,7 +159,9 @@ bool HasSeveralPipelines(const duckdb::LogicalOperator& node) {
         return false;
     }
     const auto* join = dynamic_cast<const duckdb::LogicalJoin*>(&node);
-    return node.type == LOGICAL_UNION || (join != nullptr && duckdb::IsRightOuterJoin(join->join_type)) ||
+    const bool is_worker_join = node.type == LOGICAL_EXTENSION_OPERATOR && node.children.size() == 2;
+    return node.type == LOGICAL_UNION || is_worker_join ||
+           (join != nullptr && duckdb::IsRightOuterJoin(join->join_type)) ||
            std::ranges::any_of(node.children, [](const auto& child) { return HasSeveralPipelines(*child); });
 }
 

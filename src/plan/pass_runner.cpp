@@ -47,9 +47,11 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     // worker: passes
     "add_rank_filters",
     "choose_build_sides",
-    "filter_shuffle_joins",
+    "radix_joins",
     "replace_windows",
     "split_distinct_counts",
+    // worker: the output
+    "tuple_batches",
     // worker: the fields of ScanOptions
     "dense_aggregation",
     "dimension_arrays",

@@ -25,7 +25,10 @@ constexpr uint64_t kSourceRowsPerPartition = 500'000;
 /// Up to this many partitions, those of a task cost too little to save on them.
 constexpr uint64_t kFewPartitionCount = 16;
 constexpr uint64_t kMaxEstimatedRowsPerPartition = 4'000'000;
-constexpr uint64_t kMaxPartitionCount = 512;
+/// A join does not hold these rows, so this bounds only the duration of a task.
+constexpr uint64_t kMaxProbeRowsPerPartition = 256'000'000;
+/// Each partition is a unit of every producer task. Beyond this many and one per thread, spilling costs less.
+constexpr uint64_t kMaxMemoryPartitionCount = 512;
 constexpr uint64_t kMinRowsPerPartitionTask = 50'000;
 
 uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
@@ -154,10 +157,12 @@ std::vector<uint32_t> ChoosePartitionCounts(const ExecutableQuery& query, uint32
         const uint64_t source_count =
             std::max(source_row_count / kSourceRowsPerPartition,
                      std::min(source_row_count / kMinRowsPerPartitionTask, kFewPartitionCount));
-        const uint64_t memory_count = DivideRoundingUp(stage.estimated_row_count(), kMaxEstimatedRowsPerPartition);
+        const uint64_t memory_count = std::min(
+            kMaxMemoryPartitionCount,
+            DivideRoundingUp(stage.estimated_row_count(),
+                             stage.is_probe_input() ? kMaxProbeRowsPerPartition : kMaxEstimatedRowsPerPartition));
         const uint64_t count = std::min(source_count, std::max<uint64_t>(cluster_thread_count, memory_count));
-        partition_counts.push_back(
-            stage.partition_column_indexes().empty() ? 1 : std::clamp<uint64_t>(count, 1, kMaxPartitionCount));
+        partition_counts.push_back(stage.partition_column_indexes().empty() ? 1 : std::max<uint64_t>(count, 1));
     }
     while (std::ranges::any_of(query.plan.stages(), [&](const proto::Stage& stage) {
         return EqualizePartitionCounts(stage, partition_counts);

@@ -307,6 +307,17 @@ Fragment ShuffleMembershipTest(StageBuilder& builder, OperatorPointer join, cons
     return ApplyOperator(context, std::move(join), std::move(left), std::move(right), required);
 }
 
+/// Returns the side whose rows the tasks of the shuffled `join` are expected not to hold; see ChooseBuildSides.
+std::optional<size_t> PredictProbeSide(const StageBuilder& builder, LogicalOperator& join) {
+    const auto type = GetJoinType(join);
+    if (!IsEquiJoin(join) || type == duckdb::JoinType::MARK || type == duckdb::JoinType::SINGLE) {
+        return std::nullopt;
+    }
+    return EstimateRowCount(builder, *join.children[kLeftSide]) >= EstimateRowCount(builder, *join.children[kRightSide])
+               ? kLeftSide
+               : kRightSide;
+}
+
 /// Shuffles one side first, and offers its keys to the scans of the other. An estimate can be far too high, and such a
 /// filter applies only if the side turns out to be small.
 Fragment ShuffleBothSides(StageBuilder& builder, OperatorPointer join, const BindingList& required) {
@@ -328,13 +339,15 @@ Fragment ShuffleBothSides(StageBuilder& builder, OperatorPointer join, const Bin
     // No key filter can spare such a scan its shuffle.
     const bool shuffles_all_rows =
         PreservesUnmatchedRows(GetJoinType(*join), 1 - first_side) && IsScanPipeline(*join->children[1 - first_side]);
+    const auto probe_side = PredictProbeSide(builder, *join);
     std::vector<Fragment> inputs(2);
     for (const size_t side : {first_side, 1 - first_side}) {
         auto rows = DistributeChild(builder, *join, side, required);
         KeyList keys(conditions.size());
         std::ranges::transform(conditions, keys.begin(),
                                [&](auto* condition) { return &GetOperand(*condition, side); });
-        inputs[side] = builder.ShuffleRows(std::move(rows), keys);
+        inputs[side] = side == probe_side ? builder.ShuffleProbeRows(std::move(rows), keys)
+                                          : builder.ShuffleRows(std::move(rows), keys);
         if (side == first_side && shuffles_all_rows) {
             builder.ExpectRowCount(inputs[side], leaf_indexes, inputs[side].row_count / kMaxEstimationError, INFINITY);
         }

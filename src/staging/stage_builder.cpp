@@ -408,6 +408,15 @@ Fragment StageBuilder::ShuffleRows(Fragment fragment, const KeyList& keys, const
     return MergeBranches(std::move(fragment));
 }
 
+Fragment StageBuilder::ShuffleProbeRows(Fragment fragment, const KeyList& keys) {
+    const int first_stage_id = stage_plan_.stages_size();
+    fragment = ShuffleRows(std::move(fragment), keys);
+    for (int stage_id = first_stage_id; stage_id < stage_plan_.stages_size(); ++stage_id) {
+        stage_plan_.mutable_stages(stage_id)->set_is_probe_input(true);
+    }
+    return fragment;
+}
+
 Fragment StageBuilder::ShuffleRanges(Fragment fragment) {
     const int first_stage_id = stage_plan_.stages_size();
     auto key = std::move(fragment.MakeReferences().back());

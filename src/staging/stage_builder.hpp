@@ -57,6 +57,9 @@ public:
     /// Returns a fragment that is hash-partitioned by `keys`, which are materialized first.
     Fragment ShuffleRows(Fragment fragment, const KeyList& keys, const PartialMerger& merger = {});
 
+    /// Like ShuffleRows, for the side of a join that its tasks do not hold in memory.
+    Fragment ShuffleProbeRows(Fragment fragment, const KeyList& keys);
+
     /// Shuffles by the last column, a UINTEGER, so that its values ascend with the indexes of the consumer's tasks.
     Fragment ShuffleRanges(Fragment fragment);
 

@@ -6,6 +6,8 @@ set_source_files_properties(operators/accumulator.cpp operators/dense_aggregate.
     operators/group_key_codec.cpp operators/group_table.cpp operators/group_index.cpp operators/compact_sum.cpp
     operators/conditional_operation.cpp operators/scan_batch.cpp
     operators/top_n_threshold.cpp PROPERTIES COMPILE_OPTIONS -O3)
+set_source_files_properties(key_hashes.cpp partitioned_encoder.cpp tuple_scatter.cpp operators/join_rows.cpp operators/join_table.cpp
+    PROPERTIES COMPILE_OPTIONS -O3)
 
 add_executable(scan_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/scan/scan_benchmark.cpp
     ${PROJECT_SOURCE_DIR}/tests/unit/worker/scan_harness.cpp)

@@ -1,7 +1,7 @@
 // Encodes a task's output rows into one unit per partition.
 #pragma once
 
-#include "bridge/batch_codec.hpp"
+#include "worker/partitioned_encoder.hpp"
 #include "worker/stage_context.hpp"
 
 namespace splitplan {
@@ -23,18 +23,16 @@ public:
                                                                 const std::string& worker_address);
 
 private:
-    void ScatterChunk(duckdb::DataChunk& chunk);
-    void AppendToPartition(uint32_t partition_index, duckdb::DataChunk& chunk, std::span<const uint32_t> rows);
-    void FlushPartition(uint32_t partition_index);
+    void StoreBatch(uint32_t partition_index, std::string batch);
     void CheckDiskCapacity() const;
 
     const StageContext& stage_;
     const proto::RunTasksRequest& request_;
     uint32_t partition_count_;
-    duckdb::vector<duckdb::idx_t> partition_column_indexes_;
+    std::vector<uint32_t> partition_column_indexes_;
     std::shared_ptr<TaskOutput> output_;
     google::protobuf::RepeatedPtrField<proto::Unit> units_;
-    std::vector<std::unique_ptr<BatchEncoder>> encoders_;  ///< Null for a partition without rows.
+    PartitionedEncoder encoder_;
 };
 
 }  // namespace splitplan

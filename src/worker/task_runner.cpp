@@ -16,9 +16,9 @@
 #include "worker/operators/distinct_counts.hpp"
 #include "worker/operators/indexed_join.hpp"
 #include "worker/operators/ordered_aggregates.hpp"
+#include "worker/operators/radix_join.hpp"
 #include "worker/operators/rank_filter.hpp"
 #include "worker/operators/scan_binding.hpp"
-#include "worker/operators/shuffle_join_filter.hpp"
 #include "worker/operators/skewed_joins.hpp"
 #include "worker/output_writer.hpp"
 #include "worker/segment_output.hpp"
@@ -183,7 +183,7 @@ private:
         const BatchBuffer& batches = output_->GetBatches();
         return {.output_memory_bytes = batches.GetByteCount() - batches.GetSpilledBytes(),
                 .spillable_bytes = executor_->GetUsedMemoryBytes(),
-                .disk_bytes = batches.GetSpilledBytes() + executor_->GetSpilledBytes()};
+                .disk_bytes = batches.GetSpilledBytes() + executor_->GetSpilledBytes() + join_usage_.disk_bytes};
     }
 
     duckdb::unique_ptr<duckdb::LogicalOperator> CreatePlan(duckdb::ClientContext& context) {
@@ -201,12 +201,15 @@ private:
             scan_task_.options = GetScanOptions(runner);
             run_pass("fuse_scan", [&] { FuseScan(context, plan); });
         }
-        run_pass("filter_shuffle_joins", [&] {
-            BindShuffleJoinInputs(*plan, {.row_counts = CountPartitionedRows(task_),
-                                          .open_batches = std::bind_front(&TaskExecution::OpenPartitionedInput, this),
-                                          .batch_storage = stage_.worker.batch_storage,
-                                          .yield_cpu = scan_task_.yield_cpu});
-        });
+        if (spill_mode_ == SpillMode::kAtLimit) {
+            run_pass("radix_joins", [&] {
+                AddRadixJoins(plan, CountPartitionedRows(task_),
+                              {.yield_cpu = scan_task_.yield_cpu,
+                               .memory_limit_bytes = limits_.GetMemory().GetSpillLimitBytes() / 2,
+                               .spill_directory = stage_.worker.batch_storage.GetSpillDirectory(),
+                               .usage = join_usage_});
+            });
+        }
         run_pass("bind_inputs", [&] { BindInputs(plan, std::bind_front(&TaskExecution::OpenGuardedInput, this)); });
         run_pass("replace_joins", [&] {
             ReplaceJoins(context, plan, {.yield_cpu = scan_task_.yield_cpu}, spill_mode_ == SpillMode::kMinimalMemory);
@@ -309,6 +312,7 @@ private:
     bool has_exhausted_memory_ = false;
     std::shared_ptr<void> released_disk_space_;
     // The state of the current run.
+    JoinUsage join_usage_;
     PlanExecutorPool::Lease executor_;
     std::optional<OutputWriter> output_;
     std::optional<ExecutionGuard> guard_;

@@ -11,6 +11,7 @@ QUERY_FAST_PATH_NAMES = [
     "dimension_arrays",
     "lookup_joins",
     "overlap_head_read",
+    "radix_joins",
     "row_group_constants",
     "run_kernels",
     "scatter_kernels",
@@ -18,6 +19,7 @@ QUERY_FAST_PATH_NAMES = [
     "shared_groups",
     "summary_arrays",
     "top_n_threshold",
+    "tuple_batches",
 ]
 # Those of fuzzer.views, sorted.
 VIEW_FAST_PATH_NAMES = [

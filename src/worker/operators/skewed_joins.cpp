@@ -59,7 +59,7 @@ void SwapSidesKeepingColumnOrder(OperatorPointer& plan) {
 }
 
 void ChooseBuildSides(OperatorPointer& plan, const std::map<uint32_t, uint64_t>& row_counts) {
-    constexpr uint64_t kMinSizeRatio = 2;
+    constexpr double kMinSizeRatio = 1.25;
     for (OperatorPointer& child : plan->children) {
         ChooseBuildSides(child, row_counts);
     }
@@ -72,9 +72,10 @@ void ChooseBuildSides(OperatorPointer& plan, const std::map<uint32_t, uint64_t>&
     }
     using enum duckdb::JoinType;
     const duckdb::JoinType type = GetJoinType(*plan);
-    if ((type == INNER || type == LEFT || type == RIGHT || type == OUTER) &&
-        CountInputRows(*plan->children[kBuildSide], row_counts) >
-            kMinSizeRatio * CountInputRows(*plan->children[1 - kBuildSide], row_counts)) {
+    const auto count_rows = [&](size_t side) {
+        return static_cast<double>(CountInputRows(*plan->children[side], row_counts));
+    };
+    if (type != MARK && type != SINGLE && count_rows(kBuildSide) > kMinSizeRatio * count_rows(1 - kBuildSide)) {
         SwapSidesKeepingColumnOrder(plan);
         plan->ResolveOperatorTypes();
     }

@@ -223,6 +223,8 @@ TEST(TaskSizingTest, ProducersOfOneConsumerHaveEqualPartitionCounts) {
     EXPECT_THAT(ChoosePartitionCounts(query, 16), testing::ElementsAre(16, 16, 1));
     query.plan.mutable_stages(1)->set_estimated_row_count(200'000'000);
     EXPECT_THAT(ChoosePartitionCounts(query, 16), testing::ElementsAre(50, 50, 1));
+    query.plan.mutable_stages(1)->set_is_probe_input(true);
+    EXPECT_THAT(ChoosePartitionCounts(query, 16), testing::ElementsAre(16, 16, 1));
 }
 
 TEST(TaskSizingTest, CoalescesSmallPartitions) {

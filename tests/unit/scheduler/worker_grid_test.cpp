@@ -70,7 +70,7 @@ TEST_F(WorkerGridTest, QueryKeepsItsRelayUntilThatIsUnresponsive) {
 TEST_F(WorkerGridTest, PartitionCountsFollowTheEstimatedRows) {
     EXPECT_THAT(ChooseCounts(1'000'000), ElementsAre(8, 64));
     EXPECT_THAT(ChooseCounts(600'000'000), ElementsAre(29, 7 * 29));
-    EXPECT_THAT(ChooseCounts(3'000'000'000), ElementsAre(29, 18 * 29));
+    EXPECT_THAT(ChooseCounts(3'000'000'000), ElementsAre(29, 32 * 29));
 }
 
 }  // namespace
