@@ -58,7 +58,7 @@ add_subdirectory(proto)
 
 # A module can depend only on modules that precede it in this list.
 foreach(module base rpc object_store catalog storage transport bridge scan plan duckdb_compat pruning placement staging
-        icu containment ingest scheduler query worker write views coordinator extension deploy cli)
+        icu containment ingest scheduler query worker write views coordinator extension deploy gateway cli)
     add_subdirectory(src/${module})
 endforeach()
 

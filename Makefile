@@ -8,6 +8,7 @@ DUCKDB_SOURCE := $(SPLITPLAN_ENVIRONMENT)/src/duckdb-$(DUCKDB_VERSION)
 ENVIRONMENT_STAMP := $(SPLITPLAN_ENVIRONMENT)/.created-$(firstword $(shell cksum environment.yml))
 PEER_VERSION := 2.0.1-r.2
 PEER_STAMP := build/peer/.installed-$(PEER_VERSION)
+CLIENTS_STAMP := build/clients/.installed-$(firstword $(shell cksum tests/gateway/environment.yml))
 # The releases that the upgrade tests run. A clone without history has none, and skips those tests.
 RELEASES ?= 6fb4b1f8
 RELEASE_STAMPS := $(foreach commit,$(RELEASES),\
@@ -43,7 +44,7 @@ check: build $(PEER_STAMP)
 test: build test-tools releases
 	env $(PYTEST) $(PYTEST_ARGUMENTS)
 
-test-tools: $(PEER_STAMP)
+test-tools: $(PEER_STAMP) $(CLIENTS_STAMP)
 	(command -v haproxy && command -v ip && command -v curl && command -v strace) >/dev/null \
 		|| (apt-get update -qq && apt-get install -qq -y haproxy iproute2 curl strace)
 
@@ -100,6 +101,15 @@ build/releases/%/.built:
 # The newer DuckDB is the benchmark's peer and the fuzzer's second oracle.
 $(PEER_STAMP): $(ENVIRONMENT_STAMP)
 	env npm install --silent --no-save --prefix build/peer @duckdb/node-api@$(PEER_VERSION)
+	touch $@
+
+# The gateway's tests run PostgreSQL's clients. conda-forge lacks pgJDBC, so Debian's package is unpacked beside them.
+$(CLIENTS_STAMP):
+	rm -rf $(@D)
+	$(CONDA) env create --yes --quiet --prefix $(CURDIR)/$(@D) --file tests/gateway/environment.yml
+	cd $(@D) && (apt-get download -qq libpostgresql-jdbc-java \
+		|| (apt-get update -qq && apt-get download -qq libpostgresql-jdbc-java)) \
+		&& dpkg-deb --extract libpostgresql-jdbc-java_*.deb pgjdbc
 	touch $@
 
 # libduckdb ships no C++ headers; they come from the source tree in DuckDB's npm package.

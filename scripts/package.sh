@@ -35,7 +35,7 @@ for source in $(ldd build/libexec/splitplan-main "build/$extension" "$environmen
     libraries+=("$output_directory/lib/$soname")
 done
 
-built_files=("$output_directory"/{bin/splitplan,libexec/{splitplan-main,splitplan-sql,garage_preload.so}})
+built_files=("$output_directory"/{bin/splitplan,libexec/{splitplan-main,splitplan-sql,splitplan-gateway,garage_preload.so}})
 built_files+=("$output_directory"/{"$client_library","$shell_extension"})
 x86_64-conda-linux-gnu-strip --strip-debug "${built_files[@]}" "$output_directory/lib/libstdc++-splitplan.so.6"
 for library in "${libraries[@]}" "$output_directory/$client_library"; do

@@ -1,4 +1,5 @@
 add_module(cli MODULES coordinator deploy LIBRARIES CLI11::CLI11 prometheus-cpp::pull)
+target_include_directories(splitplan_cli PRIVATE ${CMAKE_BINARY_DIR}/include/gateway)
 
 add_executable(splitplan-main main.cpp)
 target_link_libraries(splitplan-main PRIVATE splitplan_cli)
@@ -21,7 +22,7 @@ add_executable(splitplan entry_point/main.cpp command_line.cpp script_inspection
     ../deploy/installation.cpp ../base/error.cpp ../base/file.cpp)
 target_link_libraries(splitplan PRIVATE $<COMPILE_ONLY:splitplan_cli> Threads::Threads)
 target_link_options(splitplan PRIVATE -static-libstdc++ -static-libgcc)
-add_dependencies(splitplan splitplan-main splitplan-sql shell_extension)
+add_dependencies(splitplan splitplan-main splitplan-sql splitplan-gateway shell_extension)
 
 file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/libexec)
 foreach(program duckdb etcd etcdctl garage)

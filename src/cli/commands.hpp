@@ -8,6 +8,7 @@ namespace splitplan {
 
 void AddLoadCommand(CLI::App& app);
 void AddSqlCommand(CLI::App& app);
+void AddGatewayCommand(CLI::App& app);
 void AddProfileCommand(CLI::App& app);
 void AddTableCommand(CLI::App& app);
 void AddViewCommand(CLI::App& app);

@@ -11,6 +11,7 @@ namespace {
 void AddAllCommands(CLI::App& app) {
     AddLoadCommand(app);
     AddSqlCommand(app);
+    AddGatewayCommand(app);
     AddProfileCommand(app);
     AddTableCommand(app);
     AddViewCommand(app);

@@ -1,0 +1,293 @@
+#include "gateway/catalog/query_rewrite.hpp"
+
+#include <duckdb/parser/expression/list.hpp>
+#include <duckdb/parser/parsed_data/create_table_info.hpp>
+#include <duckdb/parser/parsed_data/create_view_info.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
+#include <duckdb/parser/query_node/list.hpp>
+#include <duckdb/parser/statement/list.hpp>
+#include <duckdb/parser/tableref/list.hpp>
+
+#include "gateway/catalog/catalog_definitions.hpp"
+#include "gateway/catalog/file_tables.hpp"
+#include "gateway/engine/session_database.hpp"
+#include "gateway/engine/session_parameters.hpp"
+#include "gateway/types/parameter_decoder.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::ExpressionType;
+using duckdb::FunctionExpression;
+using ParsedPointer = duckdb::unique_ptr<duckdb::ParsedExpression>;
+
+constexpr auto kPgCatalog = "pg_catalog";
+
+ParsedPointer MakeCall(const std::string& name, ParsedPointer argument) {
+    duckdb::vector<ParsedPointer> arguments;
+    arguments.push_back(std::move(argument));
+    return duckdb::make_uniq<FunctionExpression>(name, std::move(arguments));
+}
+
+ParsedPointer MakeConstant(duckdb::Value value) {
+    return duckdb::make_uniq<duckdb::ConstantExpression>(std::move(value));
+}
+
+duckdb::vector<duckdb::Value> ParseArrayText(const std::string& text) {
+    duckdb::vector<duckdb::Value> values;
+    for (const auto& element : SplitArrayText(text)) {
+        values.push_back(element ? duckdb::Value(*element) : duckdb::Value());
+    }
+    return values;
+}
+
+/// Returns the call of the function `name` that `expression` is, or nullptr.
+FunctionExpression* FindCall(duckdb::ParsedExpression& expression, const char* name) {
+    auto* call = dynamic_cast<FunctionExpression*>(&expression);
+    return call != nullptr && call->function_name == name ? call : nullptr;
+}
+
+/// Returns the name of a call, or of a function such as current_user that SQL writes without parentheses.
+std::string GetFunctionName(const duckdb::ParsedExpression& expression) {
+    const auto* column = dynamic_cast<const duckdb::ColumnRefExpression*>(&expression);
+    if (column != nullptr && !column->IsQualified()) {
+        const std::string name = duckdb::StringUtil::Lower(column->GetColumnName());
+        return name == "current_schema" || name == "current_catalog" || name == "current_user" || name == "session_user"
+                   ? name
+                   : "";
+    }
+    const auto* call = dynamic_cast<const FunctionExpression*>(&expression);
+    return call != nullptr && !call->is_operator && call->schema.empty() ? call->function_name : "";
+}
+
+class QueryRewriter {
+public:
+    QueryRewriter(const RewriteOptions& options, bool has_similar_to)
+        : options_(options), has_similar_to_(has_similar_to) {}
+
+    void RewriteStatement(duckdb::SQLStatement& statement) {
+        if (auto* select = dynamic_cast<duckdb::SelectStatement*>(&statement)) {
+            RewriteNode(*select->node);
+        } else if (auto* explain = dynamic_cast<duckdb::ExplainStatement*>(&statement)) {
+            RewriteStatement(*explain->stmt);
+        } else if (auto* insert = dynamic_cast<duckdb::InsertStatement*>(&statement)) {
+            RemoveDatabaseName(insert->catalog, insert->schema);
+            RewriteIfPresent(insert->select_statement);
+        } else if (auto* update = dynamic_cast<duckdb::UpdateStatement*>(&statement)) {
+            RewriteTable(*update->table);
+            RewriteIfPresent(update->set_info->condition);
+        } else if (auto* deletion = dynamic_cast<duckdb::DeleteStatement*>(&statement)) {
+            RewriteTable(*deletion->table);
+            RewriteIfPresent(deletion->condition);
+        } else if (auto* create = dynamic_cast<duckdb::CreateStatement*>(&statement)) {
+            RemoveDatabaseName(create->info->catalog, create->info->schema);
+            if (auto* table = dynamic_cast<duckdb::CreateTableInfo*>(create->info.get())) {
+                RewriteIfPresent(table->query);
+            }
+        }
+    }
+
+private:
+    void RewriteIfPresent(const duckdb::unique_ptr<duckdb::SelectStatement>& select) {
+        if (select) {
+            RewriteNode(*select->node);
+        }
+    }
+
+    void RewriteIfPresent(ParsedPointer& expression) {
+        if (expression) {
+            RewriteExpression(expression);
+        }
+    }
+
+    void RewriteNode(duckdb::QueryNode& node) {
+        RewriteSelectLists(node);
+        // The names of files must be known before the column references that use them.
+        duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren(
+            node, [](ParsedPointer&) {}, [&](duckdb::TableRef& table) { RewriteTable(table); });
+        duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren(
+            node, [&](ParsedPointer& expression) { RewriteExpression(expression); });
+    }
+
+    void RewriteSelectLists(duckdb::QueryNode& node) const {
+        if (auto* operation = dynamic_cast<duckdb::SetOperationNode*>(&node)) {
+            RewriteSelectLists(*operation->left);
+            RewriteSelectLists(*operation->right);
+        } else if (auto* cte = dynamic_cast<duckdb::CTENode*>(&node)) {
+            RewriteSelectLists(*cte->child);
+        } else if (auto* select = dynamic_cast<duckdb::SelectNode*>(&node)) {
+            for (ParsedPointer& item : select->select_list) {
+                const std::string function_name = GetFunctionName(*item);
+                const bool is_renamed = !item->HasAlias() && (options_.reads_catalog || IsCatalogMacro(function_name));
+                const std::string alias = is_renamed ? function_name : item->GetAlias();
+                if (options_.reads_catalog && function_name == "generate_series") {
+                    item->ClearAlias();
+                    item = MakeCall("unnest", std::move(item));
+                }
+                item->SetAlias(alias);
+            }
+        }
+    }
+
+    /// Tools qualify a name with the database of their connection, and its schemas are DuckDB's catalogs.
+    void RemoveDatabaseName(std::string& catalog_name, std::string& schema_name) const {
+        if (catalog_name == options_.database_name && schema_name != DEFAULT_SCHEMA) {
+            catalog_name.clear();
+        }
+    }
+
+    void RewriteTable(duckdb::TableRef& table) {
+        if (auto* base = dynamic_cast<duckdb::BaseTableRef*>(&table)) {
+            RemoveDatabaseName(base->catalog_name, base->schema_name);
+            // A qualified name also saves asking the cluster whether it has such a table.
+            if (base->schema_name.empty() && IsCatalogRelation(base->table_name)) {
+                base->schema_name = kPgCatalog;
+            } else if (base->schema_name.empty() && IsDataFileName(base->table_name)) {
+                base->catalog_name = kFilesCatalog;
+                base->schema_name = DEFAULT_SCHEMA;
+            } else if (base->schema_name == kFilesCatalog) {
+                file_table_names_.insert(base->table_name);
+            }
+        } else if (auto* subquery = dynamic_cast<duckdb::SubqueryRef*>(&table)) {
+            RewriteSelectLists(*subquery->subquery->node);
+        } else if (auto* function = dynamic_cast<duckdb::TableFunctionRef*>(&table);
+                   function != nullptr && options_.reads_catalog) {
+            const std::string name = GetFunctionName(*function->function);
+            if (function->column_name_alias.empty() && !function->alias.empty() &&
+                (name == "unnest" || name == "generate_series")) {
+                function->column_name_alias = {function->alias};
+            }
+        }
+    }
+
+    void RewriteExpression(ParsedPointer& expression) {
+        duckdb::ParsedExpressionIterator::EnumerateChildren(*expression,
+                                                            [&](ParsedPointer& child) { RewriteExpression(child); });
+        const std::string alias = expression->GetAlias();
+        if (auto* subquery = dynamic_cast<duckdb::SubqueryExpression*>(expression.get())) {
+            if (auto list = TryExpandArrayText(*subquery)) {
+                expression = std::move(list);
+            } else {
+                RewriteNode(*subquery->subquery->node);
+            }
+        } else if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
+                   cast != nullptr && cast->cast_type.id() == duckdb::LogicalTypeId::USER && options_.reads_catalog) {
+            RewriteCatalogCast(expression);
+        } else if (cast != nullptr && cast->cast_type.id() == duckdb::LogicalTypeId::LIST) {
+            if (const auto text = FindText(*cast->child); text && text->starts_with('{')) {
+                cast->child = MakeConstant(duckdb::Value::LIST(duckdb::LogicalType::VARCHAR, ParseArrayText(*text)));
+            }
+        } else if (auto* column = dynamic_cast<duckdb::ColumnRefExpression*>(expression.get())) {
+            RewriteColumnName(column->column_names);
+            if (const std::string name = GetFunctionName(*column); !name.empty()) {
+                expression = duckdb::make_uniq<FunctionExpression>(name, duckdb::vector<ParsedPointer>());
+            }
+        }
+        if (auto* call = dynamic_cast<FunctionExpression*>(expression.get()); call != nullptr && call->schema.empty()) {
+            RewriteCall(*call);
+        }
+        expression->SetAlias(alias);
+    }
+
+    /// The binding of a file has no schema.
+    void RewriteColumnName(duckdb::vector<std::string>& names) const {
+        if (names.size() > 2 && names[0] == kFilesCatalog && file_table_names_.contains(names[1])) {
+            names.erase(names.begin());
+        }
+    }
+
+    void RewriteCall(FunctionExpression& call) const {
+        if (IsCatalogMacro(call.function_name)) {
+            call.schema = kPgCatalog;
+        } else if (call.function_name == "current_setting" && call.children.size() == 1) {
+            if (const auto name = FindText(*call.children[0]);
+                name && SessionParameters::IsParameter(*name) && !name->starts_with("splitplan_")) {
+                call.function_name = "gateway_parameter";
+            }
+        } else if (call.function_name == "json_build_object" || call.function_name == "json_build_array") {
+            call.function_name =
+                duckdb::StringUtil::Replace(call.function_name, "_build", "");  // A macro cannot be variadic.
+        } else if (options_.reads_catalog && call.function_name == "regexp_full_match" && !has_similar_to_) {
+            call.function_name = "regexp_matches";
+        } else if (options_.reads_catalog && call.is_operator && call.children.size() == 2) {
+            static const std::map<std::string, std::string> kLikeFunctions = {{"~~", "like_escape"},
+                                                                              {"!~~", "not_like_escape"},
+                                                                              {"~~*", "ilike_escape"},
+                                                                              {"!~~*", "not_ilike_escape"}};
+            if (kLikeFunctions.contains(call.function_name)) {
+                call.function_name = kLikeFunctions.at(call.function_name);
+                call.is_operator = false;
+                call.children.push_back(MakeConstant("\\"));
+            }
+        }
+    }
+
+    /// A cast to regclass or a similar type finds the OID of a name, or the name of an OID. The macros of
+    /// pg_catalog.sql do that.
+    static void RewriteCatalogCast(ParsedPointer& expression) {
+        auto& cast = expression->Cast<duckdb::CastExpression>();
+        const std::string type_name = duckdb::StringUtil::Lower(duckdb::UserType::GetTypeName(cast.cast_type));
+        const bool has_oid = cast.child->GetExpressionType() == ExpressionType::COLUMN_REF;
+        if (type_name == "name") {
+            cast.cast_type = duckdb::LogicalType::VARCHAR;
+        } else if (const std::string macro = (has_oid ? "gateway_format_" : "to_") + type_name; IsCatalogMacro(macro)) {
+            expression = MakeCall(macro, std::move(cast.child));
+        }
+    }
+
+    [[nodiscard]] std::optional<std::string> FindText(const duckdb::ParsedExpression& expression) const {
+        duckdb::Value value;
+        if (const auto* constant = dynamic_cast<const duckdb::ConstantExpression*>(&expression)) {
+            value = constant->value;
+        } else if (const auto* parameter = dynamic_cast<const duckdb::ParameterExpression*>(&expression)) {
+            const size_t index = std::strtoul(parameter->identifier.c_str(), nullptr, 10) - 1;
+            value = index < options_.values.size() ? options_.values[index] : value;
+        }
+        return !value.IsNull() && value.type() == duckdb::LogicalType::VARCHAR ? std::optional(value.ToString())
+                                                                               : std::nullopt;
+    }
+
+    /// Turns `x = ANY('{1,2}')` into `x IN ('1', '2')`, in which DuckDB converts the elements to the type of x.
+    ParsedPointer TryExpandArrayText(duckdb::SubqueryExpression& subquery) const {
+        auto* select = dynamic_cast<duckdb::SelectNode*>(subquery.subquery->node.get());
+        if (subquery.subquery_type != duckdb::SubqueryType::ANY ||
+            subquery.comparison_type != ExpressionType::COMPARE_EQUAL || select == nullptr ||
+            select->from_table->type != duckdb::TableReferenceType::EMPTY_FROM) {
+            return nullptr;
+        }
+        const auto* call = FindCall(*select->select_list[0], "unnest");
+        if (call == nullptr || call->children.size() != 1) {
+            return nullptr;
+        }
+        if (options_.values.empty() && call->children[0]->GetExpressionType() == ExpressionType::VALUE_PARAMETER) {
+            // The statement is only described. Unlike unnest, this function lets DuckDB infer the parameter's type.
+            auto membership = MakeCall("list_contains", call->children[0]->Copy());
+            membership->Cast<FunctionExpression>().children.push_back(std::move(subquery.child));
+            return membership;
+        }
+        const auto text = FindText(*call->children[0]);
+        if (!text) {
+            return nullptr;
+        }
+        auto list =
+            duckdb::make_uniq<duckdb::OperatorExpression>(ExpressionType::COMPARE_IN, std::move(subquery.child));
+        for (const duckdb::Value& element : ParseArrayText(*text)) {
+            list->children.push_back(MakeConstant(element));
+        }
+        return list->children.size() == 1 ? MakeConstant(duckdb::Value::BOOLEAN(false)) : std::move(list);
+    }
+
+    const RewriteOptions& options_;
+    bool has_similar_to_;  ///< DuckDB parses it as it does the operator ~.
+    duckdb::case_insensitive_set_t file_table_names_;
+};
+
+}  // namespace
+
+void RewriteQuery(duckdb::SQLStatement& statement, const RewriteOptions& options) {
+    const bool has_similar_to =
+        options.reads_catalog && duckdb::StringUtil::Lower(statement.query).find("similar to") != std::string::npos;
+    QueryRewriter(options, has_similar_to).RewriteStatement(statement);
+}
+
+}  // namespace splitplan

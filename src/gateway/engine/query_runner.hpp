@@ -1,0 +1,49 @@
+// Describes and starts the DuckDB statement of a Statement.
+#pragma once
+
+#include "gateway/engine/session_parameters.hpp"
+#include "gateway/engine/transaction_block.hpp"
+#include "gateway/statements/statement.hpp"
+
+namespace splitplan {
+
+/// The value of $n has the index n - 1.
+using ParameterValues = std::vector<duckdb::Value>;
+
+struct ResultColumns {
+    duckdb::vector<std::string> names;
+    duckdb::vector<duckdb::LogicalType> types;
+};
+
+struct QueryDescription {
+    std::vector<duckdb::LogicalType> parameter_types;  ///< SQLNULL where the statement implies no type.
+    std::optional<ResultColumns> columns;
+};
+
+/// Each execution binds its statement again, with constants for the parameters, as the extension would anyway.
+class QueryRunner {
+public:
+    QueryRunner(SessionDatabase& database, const SessionParameters& parameters, TransactionBlock& transaction,
+                const SessionControl& control)
+        : database_(database), parameters_(parameters), transaction_(transaction), control_(control) {}
+
+    /// `parameter_types` has SQLNULL for each type to infer.
+    QueryDescription DescribeQuery(const Statement& statement, std::vector<duckdb::LogicalType> parameter_types);
+
+    /// Completes any statement but a SELECT. Unless `is_last_in_batch` is set, a write opens an implicit block.
+    std::shared_ptr<ResultCursor> StartQuery(const Statement& statement, const ParameterValues& values,
+                                             bool is_last_in_batch);
+
+private:
+    /// Returns the statement to run. A PIVOT or PRAGMA expands to several, and this runs all but the last.
+    duckdb::unique_ptr<duckdb::SQLStatement> ExpandStatement(const Statement& statement, const ParameterValues& values);
+    std::shared_ptr<ResultCursor> RunStatement(duckdb::unique_ptr<duckdb::SQLStatement> statement,
+                                               const ParameterValues& values);
+
+    SessionDatabase& database_;
+    const SessionParameters& parameters_;
+    TransactionBlock& transaction_;
+    const SessionControl& control_;
+};
+
+}  // namespace splitplan
