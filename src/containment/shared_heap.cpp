@@ -20,6 +20,7 @@ void* duckdb_je_realloc(void* pointer, size_t byte_count);
 void duckdb_je_free(void* pointer);
 size_t duckdb_je_malloc_usable_size(void* pointer);
 int duckdb_je_mallctl(const char* name, void* old_value, size_t* old_bytes, void* new_value, size_t new_bytes);
+extern size_t duckdb_je_opt_lg_extent_max_active_fit;  // NOLINT(*-avoid-non-const-global-variables)
 }
 // NOLINTEND(readability-identifier-naming)
 
@@ -72,6 +73,8 @@ void ControlHeap(const std::string& name, std::span<std::byte> output = {}, std:
 }
 
 void CreateArenas(uint32_t count) {
+    // By default, jemalloc maps new pages instead of dividing a free range that is over 64 times too large.
+    duckdb_je_opt_lg_extent_max_active_fit = 64;
     ControlHeap("arena.0.extent_hooks", GetBytes(default_hooks));
     huge_page_hooks = {.allocate = AllocateHugePageExtent, .other_hooks = default_hooks->other_hooks};
     for (unsigned& arena : std::span(arenas).first(count)) {
