@@ -23,5 +23,4 @@ A task encodes, describes and uploads on its own thread under the execution guar
 
 ## Not built
 
-The stage stores unpartitioned tables only. A partitioned one needs the partition value as a further column, and adjacent tasks' segments
-should then share a run id. Corrections and merges still use `CompactionService`.
+Corrections and merges still use `CompactionService`. [sql-writes.md](sql-writes.md) added partitions and deletions to the stage.

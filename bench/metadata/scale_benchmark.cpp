@@ -139,7 +139,7 @@ Measurements BuildTree(Database& database, uint64_t segment_count) {
         }
         const SnapshotPointer head = database.PinHead();
         auto [content, record] =
-            BuildLayer(database.GetManifests(), *head, change, lease->GetId(), /*format_version=*/1);
+            BuildLayer(database.GetManifests(), *head, {&change, 1}, lease->GetId(), /*format_version=*/1);
         record.mutable_snapshot()->set_manifest_digest(
             database.GetManifests().WriteManifest(record.snapshot().manifest_key(), content));
         database.GetCatalog().SwapHead(head->GetRecord(), record, lease->GetId());

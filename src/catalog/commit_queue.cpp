@@ -10,14 +10,15 @@ namespace {
 using namespace std::chrono_literals;
 using etcdserverpb::KeyValue;
 
-constexpr const char* kQueuePrefix = "commit_queue/";
 constexpr auto kLeaseTtl = 4s;
 constexpr auto kPollIntervalPerPosition = 20ms;
 
 }  // namespace
 
+bool CommitQueue::IsContended() { return catalog_.GetClient().CountKeys(MakePrefixRange(key_prefix_)) > 0; }
+
 void CommitQueue::AcquireLockIfContended() {
-    if (!lease_ && catalog_.GetClient().CountKeys(MakePrefixRange(kQueuePrefix)) > 0) {
+    if (!lease_ && IsContended()) {
         AcquireLock();
     }
 }
@@ -26,7 +27,7 @@ void CommitQueue::AcquireLock(std::chrono::milliseconds stall_timeout) {
     if (!lease_) {
         lease_ = std::make_unique<RenewedLease>(catalog_.GetClient(), kLeaseTtl);
         try {
-            catalog_.GetClient().PutValue(kQueuePrefix + std::to_string(lease_->GetId()), "", lease_->GetId());
+            catalog_.GetClient().PutValue(key_prefix_ + std::to_string(lease_->GetId()), "", lease_->GetId());
         } catch (const Error& error) {
             // The caller would mistake this for the end of the writer's lease.
             if (error.GetCode() != ErrorCode::kLeaseExpired) {
@@ -44,13 +45,14 @@ void CommitQueue::AcquireLock(std::chrono::milliseconds stall_timeout) {
             }
             next_check_time = now + stall_timeout * position;
         }
+        check_cancellation_();
         std::this_thread::sleep_for(position * kPollIntervalPerPosition);
     }
 }
 
 int64_t CommitQueue::ReadPosition() {
     const auto response =
-        catalog_.GetClient().RunTransaction(EtcdTransaction().ReadRange(MakePrefixRange(kQueuePrefix)));
+        catalog_.GetClient().RunTransaction(EtcdTransaction().ReadRange(MakePrefixRange(key_prefix_)));
     const auto& entries = response.responses().at(0).response_range().kvs();
     const auto own_entry = std::ranges::find(entries, lease_->GetId(), &KeyValue::lease);
     return std::ranges::count_if(entries, [&](const KeyValue& entry) {

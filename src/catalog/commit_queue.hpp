@@ -12,7 +12,13 @@ namespace splitplan {
 /// commits. Without contention, the queue is empty and nobody takes the lock. Not thread-safe.
 class CommitQueue {
 public:
-    explicit CommitQueue(Catalog& catalog) : catalog_(catalog) {}
+    /// Queues with different values of `key_prefix` are independent. `check_cancellation` ends a wait by throwing.
+    explicit CommitQueue(
+        Catalog& catalog, std::string key_prefix = "commit_queue/", std::function<void()> check_cancellation = [] {})
+        : catalog_(catalog), key_prefix_(std::move(key_prefix)), check_cancellation_(std::move(check_cancellation)) {}
+
+    /// Returns true if any coordinator holds the lock or waits for it.
+    bool IsContended();
 
     /// Acquires the lock if another coordinator holds it or waits for it.
     void AcquireLockIfContended();
@@ -26,6 +32,8 @@ private:
     int64_t ReadPosition();
 
     Catalog& catalog_;
+    std::string key_prefix_;
+    std::function<void()> check_cancellation_;
     std::unique_ptr<RenewedLease> lease_;
 };
 

@@ -10,6 +10,8 @@
 
 #include "base/error.hpp"
 #include "rpc/status.hpp"
+#include "storage/table_change.hpp"
+#include "storage/table_ids.hpp"
 
 namespace splitplan {
 namespace {
@@ -43,20 +45,26 @@ uint64_t FindFirstSnapshotId(Catalog& catalog, const PinnedSnapshot& head, const
     if (table == nullptr) {
         return head.GetId() + 1;
     }
-    // A table's id is the snapshot id of its creation or last rollback, and a rollback can follow a drop.
-    const uint64_t table_id = table->schema().table_id();
-    uint64_t first_id = table_id;
+    // A rollback assigns a new table_id, and can follow a drop.
+    const uint64_t last_id = GetCreationSnapshotId(table->schema().table_id());
+    uint64_t first_id = last_id;
     for (const auto& [earlier_table_id, restored_snapshot_id] : table->restored_snapshot_ids()) {
-        first_id = std::min(first_id, earlier_table_id);
+        first_id = std::min(first_id, GetCreationSnapshotId(earlier_table_id));
     }
-    if (first_id < table_id) {
-        catalog.ScanHistory(std::max(first_id, catalog.ReadHorizon()), [&](const proto::CommitRecord& record) {
+    first_id = std::max(first_id, table->rename_snapshot_id());
+    // The record of a rename lacks the old name.
+    const auto can_free_name = [&](const proto::CommitRecord& record) {
+        return record.operation() == kRenameOperationName ||
+               (record.operation() == kDropOperationName && absl::EqualsIgnoreCase(record.table_name(), table_name));
+    };
+    if (first_id < last_id) {
+        catalog.ScanHistory(std::max(first_id + 1, catalog.ReadHorizon()), [&](const proto::CommitRecord& record) {
             const uint64_t snapshot_id = record.snapshot().snapshot_id();
-            if (snapshot_id < table_id && record.operation() == "drop_table" &&
-                absl::EqualsIgnoreCase(record.table_name(), table_name)) {
+            if (snapshot_id < last_id &&
+                (can_free_name(record) || std::ranges::any_of(record.further_tables(), can_free_name))) {
                 first_id = snapshot_id + 1;
             }
-            return snapshot_id < table_id;
+            return snapshot_id < last_id;
         });
     }
     return first_id;

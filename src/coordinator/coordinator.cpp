@@ -13,6 +13,7 @@
 #include "coordinator/client_endpoint.hpp"
 #include "coordinator/health_checks.hpp"
 #include "coordinator/query_service.hpp"
+#include "coordinator/transaction_service.hpp"
 #include "query/history/history_service.hpp"
 #include "rpc/server.hpp"
 #include "transport/worker_client.hpp"
@@ -111,6 +112,9 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
     const auto write_service =
         CreateWriteService(config, tokens, database, *object_store, workers, committer,
                            std::bind_front(&CommitPrefetcher::WarmRewrittenSegments, &environment.commit_prefetcher));
+    SqlWriter sql_writer(committer, workers);
+    environment.sql_writer = &sql_writer;
+    TransactionService transaction_service(tokens, database, sql_writer);
     ViewService view_service(config.maintenance(), tokens, committer, workers, history_service);
     ViewAdviceService advice_service(tokens, history_service, database, workers);
 
@@ -127,7 +131,7 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
                                                       &health_monitor, &manifest_service, &history_peer_service});
     ServeClients(config, database,
                  {&query_service, &schema_service, write_service.get(), &admin_service, &history_service, &view_service,
-                  &advice_service},
+                  &advice_service, &transaction_service},
                  health_monitor);
     // Draining queries still need their uploads, so the internal server stops last.
     internal_server->Shutdown(std::chrono::system_clock::now());

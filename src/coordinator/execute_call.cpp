@@ -17,6 +17,7 @@
 #include "query/run_query.hpp"
 #include "storage/deletion_vector.hpp"
 #include "storage/fault_point.hpp"
+#include "write/sql/sql_writer.hpp"
 
 namespace splitplan {
 namespace {
@@ -92,6 +93,10 @@ public:
             scans_.reset();
             selected_ = {};
         };
+        if (start_.has_write()) {
+            ServeWrite(uploads);
+            return;
+        }
         if (!TryGuessHead()) {
             selected_ = ReadSnapshot();
         }
@@ -107,11 +112,24 @@ public:
         }
     }
 
+    void ServeWrite(const QueryUploads& uploads) {
+        selected_ = ReadSnapshot();
+        AnnouncePin();
+        profiler_.StartPhase(Phase::kExecution);
+        *response_.mutable_summary() = environment_.sql_writer->RunQueryStatement(
+            {.principal = principal_, .context = context_, .snapshot = selected_.snapshot},
+            {.start = start_,
+             .plan_stages = std::bind_front(&ExecuteCall::PlanStages, this, std::cref(uploads)),
+             .report_progress = std::bind_front(&ExecuteCall::ReportProgress, this)});
+        stream_.WriteLast(response_, {});
+    }
+
     void RunOnSnapshot(const QueryUploads& uploads) {
         profiler_.StartPhase(Phase::kPlanning);
         scans_.emplace(environment_.database, principal_, selected_.snapshot, environment_.limits.scan_batch_segments);
         try {
-            const QueryPlan plan{.plan_stages = std::bind_front(&ExecuteCall::PlanStages, this, std::cref(uploads)),
+            const QueryPlan plan{.plan_stages = std::bind_front(&ExecuteCall::PlanStages, this, std::cref(uploads),
+                                                                std::cref(start_), std::ref(*scans_)),
                                  .can_restart = std::bind_front(&ExecuteCall::CanRestartAfterError, this)};
             SendSummary(RunQuery(environment_.resources, plan, *this));
         } catch (const Error& error) {
@@ -234,7 +252,8 @@ private:
         }
     }
 
-    StagedQuery PlanStages(const QueryUploads& uploads, const ObservedRowCounts& observed_row_counts) {
+    StagedQuery PlanStages(const QueryUploads& uploads, const proto::StartQuery& start, ScanResolver& scans,
+                           const ObservedRowCounts& observed_row_counts) {
         const auto check_cancellation = [this] {
             if (context_.IsCancelled()) {
                 ThrowDisconnected();
@@ -243,10 +262,10 @@ private:
         };
         const size_t worker_count = environment_.worker_pool.ListRegisteredWorkers()->size();
         PlannedQuery planned;
-        ExecutableQuery query = DescribeExecution();
+        ExecutableQuery query = DescribeExecution(start);
         RunWithPlanningLimits(check_cancellation, [&] {
-            planned = environment_.planner.PlanQuery(start_, uploads, *scans_, worker_count, observed_row_counts);
-            query.stage_segments = SelectStageSegments(planned.plan, uploads);
+            planned = environment_.planner.PlanQuery(start, uploads, scans, worker_count, observed_row_counts);
+            query.stage_segments = SelectStageSegments(planned.plan, uploads, scans);
         });
         if (!result_) {
             redacted_plan_ = std::move(planned.redacted_plan);
@@ -274,12 +293,13 @@ private:
         return true;
     }
 
-    std::vector<SegmentCover> SelectStageSegments(const proto::StagePlan& plan, const QueryUploads& uploads) {
+    std::vector<SegmentCover> SelectStageSegments(const proto::StagePlan& plan, const QueryUploads& uploads,
+                                                  ScanResolver& scans) {
         std::vector<SegmentCover> stage_segments(plan.stages_size());
         table_segment_count_ = 0;
         for (const proto::Stage& stage : plan.stages()) {
             if (stage.has_scan()) {
-                const ResolvedScan& scan = scans_->ResolveScan(stage.scan());
+                const ResolvedScan& scan = scans.ResolveScan(stage.scan());
                 stage_segments[stage.stage_id()] = scan.segments;
                 PruneByUploadedKeys(stage, uploads, stage_segments[stage.stage_id()]);
                 table_segment_count_ += scan.table_segment_count;
@@ -422,16 +442,16 @@ private:
         }
     }
 
-    [[nodiscard]] ExecutableQuery DescribeExecution() const {
+    [[nodiscard]] ExecutableQuery DescribeExecution(const proto::StartQuery& start) const {
         ExecutableQuery query{.upload_address = environment_.config.internal_address(),
-                              .result_cache = start_.uses_result_cache() ? &environment_.result_cache : nullptr,
+                              .result_cache = start.uses_result_cache() ? &environment_.result_cache : nullptr,
                               .result_cache_merger = &environment_.result_cache_merger,
                               .task_deadline = GetTaskDeadline()};
         query.request_prototype.set_query_id(start_.query_id());
         query.request_prototype.set_user(principal_.user);
         query.request_prototype.set_max_download_bytes(GetMaxDownloadBytes());
         *query.request_prototype.mutable_snapshot() = selected_.pin.snapshot();
-        *query.request_prototype.mutable_settings() = start_.settings();
+        *query.request_prototype.mutable_settings() = start.settings();
         query.request_prototype.set_icu_version(start_.icu_version());
         query.request_prototype.set_profiles_operators(start_.returns_profile());
         for (const proto::Upload& upload : start_.uploads()) {

@@ -18,6 +18,8 @@
 
 namespace splitplan {
 
+class SqlWriter;
+
 /// What the queries of one coordinator share. Every member is thread-safe.
 struct QueryEnvironment {
     const proto::NodeConfig& config;
@@ -42,6 +44,7 @@ struct QueryEnvironment {
     CommitPrefetcher commit_prefetcher{worker_pool};
     ResultCache result_cache{limits.result_cache_bytes, limits.upload_ttl};
     ResultCacheMerger result_cache_merger{result_cache, worker_pool};
+    SqlWriter* sql_writer = nullptr;  ///< Set before the first call.
 };
 
 using ExecuteStream = grpc::ServerReaderWriter<proto::ExecuteResponse, proto::ExecuteRequest>;

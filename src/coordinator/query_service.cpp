@@ -31,7 +31,7 @@ void DescribeSelectedTables(Database& database, const Principal& principal,
         const std::string& name = table.schema().name();
         const auto checksum = checksums.find(name);
         if ((checksum == checksums.end() && prefetch_bytes == 0) ||
-            !principal.HasSnapshotGrant(name, snapshot->GetReference().snapshot_id())) {
+            !principal.HasSnapshotGrant(name, snapshot->GetGrantSnapshotId(table.schema().table_id()))) {
             continue;
         }
         proto::TableDescription description = AddDistinctCounts(*snapshot, table);

@@ -3,6 +3,7 @@
 #include <duckdb/main/database.hpp>
 
 #include "base/error.hpp"
+#include "write/sql/transaction_layer.hpp"
 
 namespace splitplan {
 namespace {
@@ -64,6 +65,9 @@ SelectedSnapshot SelectSnapshot(Database& database, const proto::SnapshotSelecto
         selected = {.snapshot = database.OpenClientPin(selector.pin(), user), .pin = selector.pin()};
     }
     *selected.pin.mutable_snapshot() = selected.snapshot->GetReference();
+    if (selector.has_layer()) {
+        selected.snapshot = OpenLayer(database, selected.snapshot, selector, user);
+    }
     return selected;
 }
 

@@ -14,7 +14,7 @@ struct SelectedSnapshot {
 };
 
 /// Pins the snapshot that `selector` names, or a head that is at least `session.highest_snapshot_id`.
-/// See Database::PinPublishedHead for `batching_interval`.
+/// With a layer, the result's pin is that of its base. See Database::PinPublishedHead for `batching_interval`.
 SelectedSnapshot SelectSnapshot(Database& database, const proto::SnapshotSelector& selector,
                                 const proto::ClientSession& session, const std::string& user,
                                 std::chrono::nanoseconds batching_interval = {});

@@ -22,10 +22,12 @@
 #include "extension/file_cache/file_cache.hpp"
 #include "extension/settings.hpp"
 #include "extension/status_functions.hpp"
+#include "extension/write/write_binding.hpp"
 #include "placement/client_function_pullup.hpp"
 #include "placement/folded_labels.hpp"
 #include "placement/local_statistics.hpp"
 #include "placement/placement.hpp"
+#include "placement/remote_write.hpp"
 #include "plan/pass_runner.hpp"
 #include "plan/remote_table.hpp"
 #include "plan/subexpressions.hpp"
@@ -75,7 +77,7 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     const auto pins = StatementPins::Get(input.context);
     pins->InspectPlan(input.context, *plan);
     PivotLabels::Get(input.context)->InspectBoundPlan(input.context, *plan);
-    state->is_bound_to_remote_table = ContainsRemoteTable(*plan);
+    state->is_bound_to_remote_table = BindRemoteWrite(input.optimizer.binder, plan) || ContainsRemoteTable(*plan);
     state->bound_tables.clear();
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         if (const auto* table = FindRemoteTable(node); table != nullptr && !table->at_snapshot_id) {
@@ -100,7 +102,8 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
 void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     PivotLabels::Get(input.context)->InspectPlan(input.context, *plan);
     RejectAmbiguousDates(input.context, *plan);
-    if (!ContainsRemoteTable(*plan)) {
+    const bool has_write = ContainsRemoteWrite(*plan);
+    if (!has_write && !ContainsRemoteTable(*plan)) {
         if (ConnectionState::Get(input.context)->is_bound_to_remote_table) {
             for (const auto phase : {PlanPhase::kOptimized, PlanPhase::kExecutable, PlanPhase::kFinal}) {
                 PreparePlan(phase, {.client = input.context}, plan);
@@ -136,14 +139,15 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
                 }
             });
             fragment.binds_every_column = describes_table || ConnectionState::Get(input.context)->binds_every_column;
-            fragment.view_description = is_explained ? ExplainViews(input.context, fragment) : "";
+            fragment.view_description = is_explained && !fragment.write ? ExplainViews(input.context, fragment) : "";
             return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
         });
-    const bool has_unscanned_tables = describes_table || !unscanned_tables.empty();
+    // A write looks its table up too. It needs no pin, because its coordinator checks that table.
+    const bool has_unscanned_tables = !has_write && (describes_table || !unscanned_tables.empty());
     if (has_bridge && has_unscanned_tables) {
         PinOpenWarehouses(input.context);
     }
-    if (!has_bridge || has_unscanned_tables) {
+    if (!has_bridge || has_unscanned_tables || has_write) {
         RequireCurrentSchemas(input.context);  // A coordinator checks only the schemas of the scans that it receives.
     }
     PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);

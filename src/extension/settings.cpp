@@ -16,6 +16,7 @@ constexpr const char* kLargeUploadBytesName = "splitplan_large_upload_bytes";
 constexpr const char* kMaxInputBytesName = "splitplan_max_input_bytes";
 constexpr const char* kUseViewsName = "splitplan_use_materialized_views";
 constexpr const char* kResultCacheName = "splitplan_result_cache";
+constexpr const char* kBatchIdName = "splitplan_batch_id";
 constexpr const char* kStatementTimeoutName = "splitplan_statement_timeout_seconds";
 
 UploadPolicy ParseUploadPolicy(const duckdb::Value& value) {
@@ -63,6 +64,13 @@ void SetByteLimit(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb
     ShareWithCursors(context, scope, Name, value);
 }
 
+void ValidateBatchId(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb::Value& value) {
+    if (scope == duckdb::SetScope::GLOBAL || (!value.IsNull() && value.ToString().empty())) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "{} names the next write of one connection, so it cannot be GLOBAL or empty", kBatchIdName);
+    }
+}
+
 void ValidatePassNames(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb::Value& value) {
     CheckOptionalPassNames(value.IsNull() ? "" : value.ToString());
 }
@@ -97,6 +105,8 @@ void RegisterSettings(duckdb::DatabaseInstance& database) {
     config.AddExtensionOption(kStatementTimeoutName,
                               "The time after which a statement's remote work is cancelled; 0: the cluster's default",
                               duckdb::LogicalType::DOUBLE, duckdb::Value::DOUBLE(0), ValidateTimeout);
+    config.AddExtensionOption(kBatchIdName, "Makes the connection's next commit to a warehouse safe to repeat",
+                              duckdb::LogicalType::VARCHAR, duckdb::Value(), ValidateBatchId);
     // These are NULL by default, so that a plan does not carry them.
     config.AddExtensionOption(kDisabledPassesSettingName,
                               "The optional planner passes and fast paths to turn off, separated by commas",
@@ -112,6 +122,13 @@ void RegisterSettings(duckdb::DatabaseInstance& database) {
 UploadPolicy GetUploadPolicy(duckdb::ClientContext& context) {
     return ParseUploadPolicy(GetSetting(context, kUploadPolicyName));
 }
+
+std::string GetBatchId(duckdb::ClientContext& context) {
+    const duckdb::Value batch_id = GetSetting(context, kBatchIdName);
+    return batch_id.IsNull() ? "" : batch_id.ToString();
+}
+
+void ResetBatchId(duckdb::ClientContext& context) { context.config.set_variables.erase(kBatchIdName); }
 
 uint64_t GetLargeUploadBytes(duckdb::ClientContext& context) {
     return GetSetting(context, kLargeUploadBytesName).GetValue<uint64_t>();

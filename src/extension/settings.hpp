@@ -33,4 +33,8 @@ uint64_t GetMaxInputBytes(duckdb::ClientContext& context);
 /// Returns the encoded size above which further remote calls are made to find a smaller upload.
 uint64_t GetLargeUploadBytes(duckdb::ClientContext& context);
 
+/// Returns an empty string if splitplan_batch_id is not set.
+std::string GetBatchId(duckdb::ClientContext& context);
+void ResetBatchId(duckdb::ClientContext& context);
+
 }  // namespace splitplan

@@ -87,7 +87,7 @@ std::vector<ValueRow> ListSnapshots(duckdb::ClientContext& context, const ValueR
                         Value::TIMESTAMPTZ(duckdb::timestamp_tz_t(snapshot.commit_time_microseconds())),
                         Value(snapshot.operation()), MakeOptionalText(snapshot.table_name()),
                         MakeOptionalText(snapshot.batch_id()), Value::UBIGINT(snapshot.added_row_count()),
-                        Value::UBIGINT(snapshot.removed_row_count())});
+                        Value::UBIGINT(snapshot.removed_row_count()), MakeOptionalText(snapshot.user())});
     }
     return rows;
 }
@@ -118,7 +118,8 @@ void RegisterStatusFunctions(duckdb::ExtensionLoader& loader) {
                                              {"table_name", LogicalType::VARCHAR},
                                              {"batch_id", LogicalType::VARCHAR},
                                              {"added_row_count", LogicalType::BIGINT},
-                                             {"removed_row_count", LogicalType::BIGINT}},
+                                             {"removed_row_count", LogicalType::BIGINT},
+                                             {"user_name", LogicalType::VARCHAR}},
                                             ListSnapshots));
 }
 

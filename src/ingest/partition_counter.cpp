@@ -36,7 +36,7 @@ void PartitionCounter::CheckLimit() {
     if (value_hashes_.size() > max_partition_count_) {
         throw Error(ErrorCode::kLimitExceeded,
                     "partition_by='{}' divides the rows into more than {} partitions; use a coarser expression, or "
-                    "--cluster-by for a column with many values",
+                    "a cluster key (--cluster-by, or SET SORTED BY) for a column with many values",
                     partition_by_, max_partition_count_);
     }
 }

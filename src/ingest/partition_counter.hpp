@@ -17,12 +17,11 @@ public:
 
     /// Returns SQL for `session` that has the value of `expression_sql` and fails once the limit is exceeded.
     std::string WrapExpression(IngestSession& session, const std::string& expression_sql);
+    void AddValues(duckdb::DataChunk& values);
     /// Throws LIMIT_EXCEEDED if there have been more than `max_partition_count` distinct values.
     void CheckLimit();
 
 private:
-    void AddValues(duckdb::DataChunk& values);
-
     std::string partition_by_;
     uint64_t max_partition_count_;
     std::mutex mutex_;

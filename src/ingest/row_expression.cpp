@@ -149,6 +149,11 @@ RowExpression AnalyzeRowExpression(IngestSession& session, const proto::TableSch
                              [](duckdb::Binder& /*binder*/, ExpressionPointer /*expression*/) {});
 }
 
+RowExpression AnalyzePartitionExpression(IngestSession& session, const proto::TableSchema& table) {
+    return BindRowExpression(session, table, table.partition_by(), "partition_by", FunctionSet::kRemote,
+                             [](duckdb::Binder& /*binder*/, ExpressionPointer /*expression*/) {});
+}
+
 RowPredicate AnalyzeDeletionPredicate(IngestSession& session, const proto::TableSchema& table,
                                       const std::string& predicate) {
     RowPredicate result;

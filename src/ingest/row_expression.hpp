@@ -24,6 +24,9 @@ struct RowPredicate {
 RowExpression AnalyzeRowExpression(IngestSession& session, const proto::TableSchema& table,
                                    const std::string& expression, std::string_view parameter_name);
 
+/// Like AnalyzeRowExpression for the table's partition_by, but also refuses the functions that workers do not run.
+RowExpression AnalyzePartitionExpression(IngestSession& session, const proto::TableSchema& table);
+
 /// Like AnalyzeRowExpression for replace_where, but also refuses the functions that a query cannot run on a worker.
 RowPredicate AnalyzeDeletionPredicate(IngestSession& session, const proto::TableSchema& table,
                                       const std::string& predicate);

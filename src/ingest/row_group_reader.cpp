@@ -109,35 +109,46 @@ RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema&
 }
 
 std::optional<RowGroupRows> RowGroupReader::ReadRowGroup(uint64_t max_row_count, uint64_t max_byte_count) {
-    if (!FetchChunk()) {
-        return std::nullopt;
+    RowGroupRows rows;
+    while (splitter_.ExtendRowGroup(rows, max_row_count, max_byte_count)) {
     }
-    RowGroupRows rows{.partition_value = chunk_->data.back().GetValue(chunk_offset_)};
-    while (rows.row_count < max_row_count && rows.byte_count < max_byte_count && FetchChunk()) {
-        const uint64_t row_count = CountPartitionRows(*chunk_, chunk_offset_, rows.partition_value);
-        if (row_count == 0) {
-            break;
-        }
+    return rows.row_count > 0 ? std::optional(std::move(rows)) : std::nullopt;
+}
+
+duckdb::unique_ptr<duckdb::DataChunk> RowGroupReader::FetchChunk() {
+    auto chunk = result_->HasError() ? nullptr : result_->Fetch();
+    if (result_->HasError()) {
+        partition_counter_.CheckLimit();
+        result_->ThrowError();
+    }
+    if (!chunk) {
+        result_.reset();
+    }
+    return chunk;
+}
+
+bool PartitionSplitter::ExtendRowGroup(RowGroupRows& rows, uint64_t max_row_count, uint64_t max_byte_count) {
+    if (is_at_end_ || rows.row_count >= max_row_count || rows.byte_count >= max_byte_count) {
+        return false;
+    }
+    if (!chunk_) {
+        chunk_ = read_chunk_();
+    }
+    is_at_end_ = chunk_ == nullptr;
+    if (is_at_end_) {
+        return false;
+    }
+    if (rows.row_count == 0) {
+        rows.partition_value = chunk_->data.back().GetValue(chunk_offset_);
+    }
+    const uint64_t row_count = CountPartitionRows(*chunk_, chunk_offset_, rows.partition_value);
+    if (row_count > 0) {
         rows.AddChunk(TakeRows(row_count));
     }
-    return rows;
+    return row_count > 0;
 }
 
-bool RowGroupReader::FetchChunk() {
-    if (!chunk_ && result_) {
-        chunk_ = result_->HasError() ? nullptr : result_->Fetch();
-        if (result_->HasError()) {
-            partition_counter_.CheckLimit();
-            result_->ThrowError();
-        }
-        if (!chunk_) {
-            result_.reset();
-        }
-    }
-    return chunk_ != nullptr;
-}
-
-duckdb::unique_ptr<duckdb::DataChunk> RowGroupReader::TakeRows(uint64_t row_count) {
+duckdb::unique_ptr<duckdb::DataChunk> PartitionSplitter::TakeRows(uint64_t row_count) {
     duckdb::unique_ptr<duckdb::DataChunk> rows;
     if (row_count == chunk_->size()) {
         rows = std::move(chunk_);

@@ -23,6 +23,26 @@ struct RowGroupRows {
     void AddChunk(duckdb::unique_ptr<duckdb::DataChunk> chunk);
 };
 
+/// Cuts chunks, whose last column is a partition value by which they are sorted, into row groups. Not thread-safe.
+class PartitionSplitter {
+public:
+    /// Returns a chunk with rows, or null at the end.
+    using ReadChunk = std::function<duckdb::unique_ptr<duckdb::DataChunk>()>;
+
+    explicit PartitionSplitter(ReadChunk read_chunk) : read_chunk_(std::move(read_chunk)) {}
+
+    /// Adds a chunk to `rows`. Returns false instead if their partition has ended or they have reached either limit.
+    bool ExtendRowGroup(RowGroupRows& rows, uint64_t max_row_count, uint64_t max_byte_count);
+
+private:
+    duckdb::unique_ptr<duckdb::DataChunk> TakeRows(uint64_t row_count);
+
+    ReadChunk read_chunk_;
+    bool is_at_end_ = false;
+    duckdb::unique_ptr<duckdb::DataChunk> chunk_;
+    uint32_t chunk_offset_ = 0;  ///< Of the first row of `chunk_` that is in no row group yet.
+};
+
 /// Returns the share of the first rows' memory that is not the text of strings. Returns 1 if the query fails.
 double MeasureFixedSizeShare(IngestSession& session, const std::string& source_sql);
 
@@ -39,15 +59,13 @@ public:
     std::optional<RowGroupRows> ReadRowGroup(uint64_t max_row_count, uint64_t max_byte_count);
 
 private:
-    bool FetchChunk();
-    duckdb::unique_ptr<duckdb::DataChunk> TakeRows(uint64_t row_count);
+    duckdb::unique_ptr<duckdb::DataChunk> FetchChunk();
 
     PartitionCounter partition_counter_;
     duckdb::Connection connection_;
     std::stop_callback<std::function<void()>> stop_callback_;
     duckdb::unique_ptr<duckdb::QueryResult> result_;
-    duckdb::unique_ptr<duckdb::DataChunk> chunk_;  ///< The last column is the partition value.
-    uint32_t chunk_offset_ = 0;                    ///< Of the first row of `chunk_` that is in no row group yet.
+    PartitionSplitter splitter_{[this] { return FetchChunk(); }};
 };
 
 }  // namespace splitplan

@@ -34,7 +34,7 @@ using StoreSegmentFile = std::function<proto::Segment(const std::filesystem::pat
 /// Adds a chunk to a row group, or returns false to end it.
 using ExtendRowGroup = std::function<bool(RowGroupRows& rows)>;
 
-/// Stores row groups of one partition as a run, up to the first empty one. The rows must ascend by `sort_key`.
+/// Stores row groups up to the first empty one, as a run per partition. The rows of each must ascend by `sort_key`.
 std::vector<proto::Segment> WriteSortedRows(IngestSession& session, const proto::TableSchema& table,
                                             const RunSortKey& sort_key, const ExtendRowGroup& extend_row_group,
                                             const StoreSegmentFile& store_file, const SegmentLimits& limits);

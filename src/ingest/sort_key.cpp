@@ -7,16 +7,21 @@
 
 namespace splitplan {
 
-RunSortKey::RunSortKey(IngestSession& session, const proto::TableSchema& table) {
+RunSortKey::RunSortKey(IngestSession& session, const proto::TableSchema& table)
+    : RunSortKey(table,
+                 table.cluster_column_ids().empty() || table.partition_by().empty()
+                     ? std::set<size_t>()
+                     : AnalyzeRowExpression(session, table, table.partition_by(), "partition_by").column_indexes) {}
+
+RunSortKey::RunSortKey(const proto::TableSchema& table, const std::set<size_t>& partition_column_indexes) {
     for (const uint32_t column_id : table.cluster_column_ids()) {
         const auto column = std::ranges::find(table.columns(), column_id, &proto::ColumnSchema::column_id);
         column_indexes_.push_back(column - table.columns().begin());
     }
-    if (column_indexes_.empty() || table.partition_by().empty()) {
+    if (column_indexes_.empty()) {
         return;
     }
-    const RowExpression expression = AnalyzeRowExpression(session, table, table.partition_by(), "partition_by");
-    for (const size_t column_index : expression.column_indexes) {
+    for (const size_t column_index : partition_column_indexes) {
         if (std::ranges::count(column_indexes_, column_index) == 0) {
             column_indexes_.push_back(column_index);
         }
@@ -36,10 +41,12 @@ duckdb::Vector RunSortKey::EncodeKeys(duckdb::DataChunk& rows) const {
     return keys;
 }
 
+bool NeedsSeparateSortKey(const duckdb::LogicalType& type) {
+    return duckdb::TypeVisitor::Contains(type, std::mem_fn(&duckdb::LogicalType::IsFloating));
+}
+
 std::string FormatSortKey(const duckdb::LogicalType& type, size_t position) {
-    // DuckDB restores a column that is itself a sort key from that key, which lacks the sign of zero and of NaN.
-    const bool has_floats = duckdb::TypeVisitor::Contains(type, std::mem_fn(&duckdb::LogicalType::IsFloating));
-    return has_floats ? std::format("row(#{})", position) : std::to_string(position);
+    return NeedsSeparateSortKey(type) ? std::format("row(#{})", position) : std::to_string(position);
 }
 
 }  // namespace splitplan

@@ -301,7 +301,9 @@ void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment) {
     domains.ResolveNeededValues();
     const auto bindings = fragment.plan->GetColumnBindings();
     for (size_t index = 0; index < bindings.size(); ++index) {
-        if (auto* domain = domains.FindDomain(bindings[index])) {
+        if (fragment.write) {
+            domains.Expose(domains.FindDomain(bindings[index]), kComputed);
+        } else if (auto* domain = domains.FindDomain(bindings[index])) {
             domains.Expose(domain, kCarried);
             fragment.downloads[index].opaque_constant = domain->constant;
             if (!domain->constant) {

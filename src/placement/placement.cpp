@@ -24,6 +24,7 @@
 #include "placement/merge_filter.hpp"
 #include "placement/opaque_ids.hpp"
 #include "placement/raw_downloads.hpp"
+#include "placement/remote_write.hpp"
 #include "placement/shared_rows.hpp"
 #include "placement/site_assignment.hpp"
 #include "placement/unused_columns.hpp"
@@ -165,8 +166,18 @@ public:
     /// Makes `plan` yield its rows on the client. `consumer` is its parent, or nullptr for the root. `is_deduplicated`
     /// is true if a local UNION removes duplicate rows, which then need not be downloaded.
     void CutSubtree(Plan& plan, duckdb::LogicalOperator* consumer, bool is_deduplicated = false) {
+        if (const auto* write = dynamic_cast<LogicalRemoteWrite*>(plan.get())) {
+            FragmentParts parts{
+                .fragment = {.catalog_name = write->GetWrite()->catalog_name, .write = write->GetWrite()}};
+            auto rows = MakeProjection(binder_.GenerateTableIndex(), std::move(plan->expressions),
+                                       std::move(plan->children[0]));
+            rows->ResolveOperatorTypes();
+            plan = MakeBridge(std::move(rows), std::move(parts), consumer, false);
+            return;
+        }
         if (!sites_.GetSite(*plan).empty() && (is_deduplicated || !sites_.AppendsLocalRows(*plan))) {
-            plan = MakeBridge(std::move(plan), consumer, is_deduplicated);
+            FragmentParts parts{.fragment = {.catalog_name = sites_.GetSite(*plan)}};
+            plan = MakeBridge(std::move(plan), std::move(parts), consumer, is_deduplicated);
             return;
         }
         const bool deduplicates_children =
@@ -201,9 +212,7 @@ private:
         return columns;
     }
 
-    Plan MakeBridge(Plan plan, duckdb::LogicalOperator* consumer, bool is_deduplicated) {
-        FragmentParts parts;
-        parts.fragment.catalog_name = sites_.GetSite(*plan);
+    Plan MakeBridge(Plan plan, FragmentParts parts, duckdb::LogicalOperator* consumer, bool is_deduplicated) {
         parts.fragment.settings = CapturePlanSettings(binder_.context);
         parts.fragment.possible_labels = options_.possible_labels;
         parts.fragment.local_reason = DescribeConsumer(consumer);
@@ -224,6 +233,10 @@ private:
         }
         ComputeExpressionsLocally(binder_, parts.fragment, parts.local_inputs, options_.can_upload_values);
         AssignOpaqueIds(binder_.context, parts.fragment);
+        if (parts.fragment.write) {
+            MarkStoredColumns(parts.fragment);
+            parts.fragment.downloads = {{.name = "Count", .type = duckdb::LogicalTypeId::BIGINT}};
+        }
 
         Plan result = make_bridge_(std::move(parts.fragment), std::move(parts.local_inputs));
         for (auto& cte : std::views::reverse(parts.local_ctes)) {

@@ -41,6 +41,7 @@ struct UploadColumn {
     duckdb::LogicalType type;  ///< On the client.
     ColumnExposure exposure = ColumnExposure::kNone;
     std::shared_ptr<const IdSpace> id_space;  ///< Set if ids or ranks are sent.
+    bool is_stored = false;                   ///< A write stores it, or values that are computed from it.
 
     [[nodiscard]] bool IsOpaque() const { return exposure < ColumnExposure::kJoinKey; }
     [[nodiscard]] duckdb::LogicalType GetRemoteType() const { return IsOpaque() ? kOpaqueIdType : type; }
@@ -66,6 +67,8 @@ struct RawDownload {
     bool feeds_limit = false;  ///< A LIMIT can end the download early.
 };
 
+struct RemoteWrite;
+
 struct RemoteFragment {
     std::string catalog_name;
     /// Its leaves are LogicalRemoteScan, LogicalInput and readers of its own delim joins and CTEs.
@@ -81,6 +84,8 @@ struct RemoteFragment {
     /// The statement's constant strings before placement, if they can derive from ENUM labels.
     std::set<std::string> possible_labels;
     bool binds_every_column = false;  ///< The statement refers to all columns of some remote table, as SELECT * does.
+    /// If set, the cluster consumes the rows of `plan`, and the only download is the statement's row count.
+    std::shared_ptr<const RemoteWrite> write;
 };
 
 }  // namespace splitplan

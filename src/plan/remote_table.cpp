@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "plan/row_changes.hpp"
+
 namespace splitplan {
 
 duckdb::unique_ptr<duckdb::FunctionData> RemoteTable::Copy() const { return duckdb::make_uniq<RemoteTable>(*this); }
@@ -30,7 +32,8 @@ duckdb::unique_ptr<LogicalRemoteScan> MakeRemoteScan(duckdb::LogicalOperator& no
     scan->bindings = node.GetColumnBindings();
     scan->column_types = node.types;
     for (const auto& column : node.Cast<duckdb::LogicalGet>().GetColumnIds()) {
-        scan->column_ids.push_back(column.IsVirtualColumn()
+        scan->column_ids.push_back(column.GetPrimaryIndex() == kRowIdColumnIndex ? kRowIdColumnId
+                                   : column.IsVirtualColumn()
                                        ? LogicalRemoteScan::kPlaceholderColumnId
                                        : scan->table.columns(static_cast<int>(column.GetPrimaryIndex())).column_id());
     }

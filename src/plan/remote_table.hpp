@@ -12,6 +12,10 @@
 
 namespace splitplan {
 
+/// The virtual column of a remote table that DuckDB binds for DELETE, UPDATE and MERGE. It is not DuckDB's rowid, on
+/// which the optimizer would base joins of its own.
+inline constexpr duckdb::column_t kRowIdColumnIndex = (duckdb::column_t{1} << 63U) + 16;
+
 /// The name of the table function of every LogicalGet that reads a remote table.
 inline constexpr const char* kRemoteScanFunctionName = "splitplan_scan";
 

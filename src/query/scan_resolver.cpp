@@ -79,7 +79,7 @@ const Snapshot& ScanResolver::AuthorizeScan(const proto::StageScan& scan) {
     if (!ReadsViewParts(scan)) {  // Only the coordinator sets view_id, and it takes that schema from the snapshot.
         CheckSchema(snapshot, scan.table());
     }
-    principal_.RequireSnapshotGrant(scan.table().name(), snapshot.GetReference().snapshot_id());
+    principal_.RequireSnapshotGrant(scan.table().name(), snapshot.GetGrantSnapshotId(scan.table().table_id()));
     return snapshot;
 }
 
@@ -101,7 +101,9 @@ const ResolvedScan& ScanResolver::FindOrPruneSegments(const proto::StageScan& sc
     const uint64_t table_id = scan.table().table_id();
     proto::StageScan key;
     key.mutable_table()->set_table_id(table_id);
-    key.set_at_snapshot_id(snapshot.GetReference().snapshot_id());
+    if (scan.has_at_snapshot_id()) {  // An uncommitted layer has the snapshot_id of its base.
+        key.set_at_snapshot_id(scan.at_snapshot_id());
+    }
     key.set_view_id(scan.view_id());
     *key.mutable_ranges() = scan.ranges();
     const std::string serialized_key = key.SerializeAsString();

@@ -3,6 +3,7 @@
 #include <absl/functional/overload.h>
 
 #include "bridge/distinct_sketch.hpp"
+#include "plan/row_changes.hpp"
 #include "storage/column_ranges.hpp"
 #include "storage/deletion_vector.hpp"
 
@@ -94,7 +95,11 @@ void ProvideScanStatistics(ScanResolver& scans, StagePlannerOptions& options) {
     options.estimate_distinct_count = [&](const proto::StageScan& scan, uint32_t column_id) {
         return EstimateDistinctCount(FindColumnRange(scans, scan, column_id).distinct_sketch());
     };
-    options.find_column_range = std::bind_front(FindColumnRange, std::ref(scans));
+    options.find_column_range = [&](const proto::StageScan& scan, uint32_t column_id) {
+        // The plan of a DELETE, UPDATE or MERGE must also be right for rows that are committed later.
+        return ReadsRowIds(scan.column_ids()) ? GetRange(ColumnRanges(), column_id)
+                                              : FindColumnRange(scans, scan, column_id);
+    };
     options.estimate_range_selectivity = std::bind_front(EstimateRangeSelectivity, std::ref(scans));
 }
 

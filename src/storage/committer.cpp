@@ -56,13 +56,16 @@ BatchState ReadBatchState(Catalog& catalog, const WriteIdentity& write, const st
 }
 
 bool HasSameContent(const proto::CommitRecord& record, const WriteIdentity& write) {
-    return record.content_digest() == write.content_digest ||
+    return record.content_digest() == write.content_digest || record.content_digest() == kUncheckedContentDigest ||
            (record.format_version() == 1 && !write.format_1_content_digest.empty() &&
             record.content_digest() == write.format_1_content_digest);
 }
 
 void CheckSameBatch(const proto::CommitRecord& record, const WriteIdentity& write, const std::string& table_name,
                     const PinnedSnapshot& head) {
+    if (record.content_digest() == kUncheckedContentDigest && write.content_digest == kUncheckedContentDigest) {
+        return;
+    }
     if (!HasSameContent(record, write) || !absl::EqualsIgnoreCase(record.table_name(), table_name)) {
         throw Error(ErrorCode::kBatchIdReused,
                     "batch_id={} was committed as snapshot_id={} with another table, other files or other options, so "
@@ -81,7 +84,7 @@ void CheckSameBatch(const proto::CommitRecord& record, const WriteIdentity& writ
 
 void CheckNotExpired(ObjectStore& object_store, const WriteIdentity& write, const std::string& table_name) {
     for (const std::string& digest : std::set{write.content_digest, write.format_1_content_digest}) {
-        if (!digest.empty() &&
+        if (!digest.empty() && digest != kUncheckedContentDigest &&
             HasExpiredBatch(object_store, MakeBatchFingerprint(write.batch_id, table_name, digest))) {
             throw Error(ErrorCode::kBatchIdReused,
                         "batch_id={} was already committed with this content, and its result has expired, so nothing "
@@ -102,6 +105,19 @@ int64_t CorrectCommitTime(ObjectStore& object_store, const proto::CommitRecord& 
     return absl::ToUnixMicros(std::max(parent_time, absl::FromChrono(times->current_time)));
 }
 
+void ReportSegments(const CommitObserver& observer, std::span<const TableChange> changes,
+                    const proto::CommitRecord& record) {
+    for (int index = 0; observer.observe_segments && std::cmp_less(index, changes.size()); ++index) {
+        observer.observe_segments((index == 0 ? record : record.further_tables(index - 1)).table_id(),
+                                  changes[index].added_segments);
+        for (const ViewEdit& edit : changes[index].view_edits) {
+            if (!KeepsInputs(edit)) {
+                observer.observe_segments(edit.view_id, edit.outputs);
+            }
+        }
+    }
+}
+
 [[noreturn]] void ThrowCommitTimeout(const WriteIdentity& write) {
     throw Error(ErrorCode::kOverloaded, "batch_id={} waited {} for other commits; repeat the operation", write.batch_id,
                 kCommitTimeout);
@@ -109,8 +125,9 @@ int64_t CorrectCommitTime(ObjectStore& object_store, const proto::CommitRecord& 
 
 }  // namespace
 
-proto::CommitRecord Committer::CommitChange(const WriteIdentity& write, const TableChange& change) {
-    Commit commit{.write = write, .change = change};
+proto::CommitRecord Committer::CommitChanges(const WriteIdentity& write, std::span<const TableChange> changes,
+                                             const ParentCheck& check_parent) {
+    Commit commit{.write = write, .changes = changes, .check_parent = check_parent};
     try {
         return RunProtocol(commit);
     } catch (const Error& error) {
@@ -156,22 +173,17 @@ bool Committer::HasBatchId(const WriteIdentity& write, const std::string& table_
 
 proto::CommitRecord Committer::RunProtocol(Commit& commit) {
     while (true) {
-        if (auto record = FindCommit(commit.write, commit.change.table.name())) {
+        if (auto record = FindCommit(commit.write, commit.first_change.table.name())) {
             return std::move(*record);
         }
         database_.GetCatalog().CheckQuota();
         // Not part of an attempt, which it can slow down. The swap requires the lease that keeps the segments.
-        CheckSegmentsStored(commit.write.lease_id, commit.change);
+        for (const TableChange& change : commit.changes) {
+            CheckSegmentsStored(commit.write.lease_id, change);
+        }
         ReachFaultPoint("commit.before_queue");
         if (auto record = AdvanceHead(commit)) {
-            if (observer_.observe_segments) {
-                observer_.observe_segments(record->table_id(), commit.change.added_segments);
-                for (const ViewEdit& edit : commit.change.view_edits) {
-                    if (!KeepsInputs(edit)) {
-                        observer_.observe_segments(edit.view_id, edit.outputs);
-                    }
-                }
-            }
+            ReportSegments(observer_, commit.changes, *record);
             ReachFaultPoint("commit.before_record");
             database_.GetCommitLog().WriteRecord(*record);
             ReachFaultPoint("commit.before_acknowledgement");
@@ -206,14 +218,15 @@ std::optional<proto::CommitRecord> Committer::AdvanceHead(Commit& commit) {
     while (true) {
         // The head is read first: if the batch is absent afterwards, `parent` does not contain it.
         const SnapshotPointer parent = database_.PinUnverifiedHead();
-        const BatchState state = ReadBatchState(catalog, write, commit.change.table.name());
+        const BatchState state = ReadBatchState(catalog, write, commit.first_change.table.name());
         if (state.committed_batch || !state.is_writer_alive) {
             return std::nullopt;
         }
         proto::CommitRecord record = PrepareLayer(commit, *parent);
         ReachFaultPoint("commit.before_swap");
         commit.has_sent_swap = true;
-        const SnapshotPointer& source = commit.change.restored_snapshot ? commit.change.restored_snapshot : parent;
+        const SnapshotPointer& source =
+            commit.first_change.restored_snapshot ? commit.first_change.restored_snapshot : parent;
         if (catalog.SwapHead(parent->GetRecord(), record, write.lease_id, source->GetId(), state.scope)) {
             return record;
         }
@@ -231,13 +244,16 @@ proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSn
     const LeaseId lease_id = commit.write.lease_id;
     auto verification = std::async([&] { database_.VerifyHead(parent.GetRecord()); });
     // A duplicate can have been committed, and its batch id can have expired, since FindCommit.
-    auto expiry_check =
-        std::async([&] { CheckNotExpired(database_.GetObjectStore(), commit.write, commit.change.table.name()); });
+    auto expiry_check = std::async(
+        [&] { CheckNotExpired(database_.GetObjectStore(), commit.write, commit.first_change.table.name()); });
     const uint32_t format_version = std::max(parent.GetRecord().format_version(), database_.GetWritableFormatVersion());
+    commit.check_parent(parent);
     auto [manifest_content, record] =
-        BuildLayer(database_.GetManifests(), parent, commit.change, lease_id, format_version);
+        BuildLayer(database_.GetManifests(), parent, commit.changes, lease_id, format_version);
     record.set_batch_id(commit.write.batch_id);
     record.set_content_digest(commit.write.content_digest);
+    record.set_user(commit.write.user);
+    record.set_statement_row_count(commit.write.statement_row_count);
     if (parent.GetId() > 0 && record.commit_time_microseconds() < parent.GetRecord().commit_time_microseconds()) {
         record.set_commit_time_microseconds(
             CorrectCommitTime(database_.GetObjectStore(), parent.GetRecord(), record.commit_time_microseconds()));

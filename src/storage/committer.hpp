@@ -12,6 +12,9 @@
 
 namespace splitplan {
 
+/// The content_digest of a batch whose id was generated for it, so that any write with that id repeats it.
+inline constexpr const char* kUncheckedContentDigest = "unchecked";
+
 struct WriteIdentity {
     LeaseId lease_id = 0;  ///< Of a registered writer. The change's new segments must have been stored under it.
     std::string batch_id;
@@ -20,6 +23,8 @@ struct WriteIdentity {
     std::string format_1_content_digest;
     /// Optional. The batch ids of tables for which it returns false have no effect on this write.
     std::function<bool(std::string_view table_name)> has_table_grant;
+    std::string user;                  ///< Empty for the cluster's own commits.
+    uint64_t statement_row_count = 0;  ///< See CommitRecord.
 };
 
 /// The callbacks are optional and must not block.
@@ -41,7 +46,13 @@ public:
 
     /// Returns the record of the batch's commit, which can be an earlier one, once it is durable. Deregisters the
     /// writer. After COMMIT_RESULT_UNKNOWN, a call with the same batch id determines the outcome.
-    proto::CommitRecord CommitChange(const WriteIdentity& write, const TableChange& change);
+    proto::CommitRecord CommitChange(const WriteIdentity& write, const TableChange& change) {
+        return CommitChanges(write, {&change, 1}, [](const PinnedSnapshot& /*parent*/) {});
+    }
+    using ParentCheck = std::function<void(const PinnedSnapshot& parent)>;
+    /// Like CommitChange, for one or more tables. `check_parent` throws if `changes` cannot follow a snapshot.
+    proto::CommitRecord CommitChanges(const WriteIdentity& write, std::span<const TableChange> changes,
+                                      const ParentCheck& check_parent);
 
     /// Returns what CommitChange would if the batch is already committed, and otherwise nullopt.
     /// Throws BATCH_ID_REUSED or LEASE_EXPIRED as CommitChange does.
@@ -54,7 +65,9 @@ public:
 private:
     struct Commit {
         const WriteIdentity& write;
-        const TableChange& change;
+        std::span<const TableChange> changes;
+        const ParentCheck& check_parent;
+        const TableChange& first_change = changes.front();  ///< The batch id belongs to its table.
         bool has_sent_swap = false;
     };
 

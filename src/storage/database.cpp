@@ -23,15 +23,16 @@ bool IsSameCommit(const proto::CommitRecord& left, const proto::CommitRecord& ri
     return left.snapshot().manifest_key() == right.snapshot().manifest_key();
 }
 
-proto::SnapshotDescription DescribeRecord(const proto::CommitRecord& record) {
+proto::SnapshotDescription DescribeRecord(const proto::CommitRecord& record, const proto::CommitRecord& table) {
     proto::SnapshotDescription description;
     description.set_snapshot_id(record.snapshot().snapshot_id());
     description.set_commit_time_microseconds(record.commit_time_microseconds());
-    description.set_operation(record.operation());
-    description.set_table_name(record.table_name());
+    description.set_operation(table.operation());
+    description.set_table_name(table.table_name());
     description.set_batch_id(record.batch_id());
-    description.set_added_row_count(record.added_row_count());
-    description.set_removed_row_count(record.removed_row_count());
+    description.set_added_row_count(table.added_row_count());
+    description.set_removed_row_count(table.removed_row_count());
+    description.set_user(record.user());
     return description;
 }
 
@@ -186,7 +187,10 @@ std::vector<proto::SnapshotDescription> Database::ListSnapshots() {
         if (record.snapshot().snapshot_id() > head->GetId()) {
             return false;
         }
-        snapshots.push_back(DescribeRecord(record));
+        snapshots.push_back(DescribeRecord(record, record));
+        for (const proto::CommitRecord& table : record.further_tables()) {
+            snapshots.push_back(DescribeRecord(record, table));
+        }
         return true;
     });
     // This corrects a time from a clock that was ahead, and agrees with FindSnapshotAtTime for every time.

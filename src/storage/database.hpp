@@ -68,7 +68,8 @@ public:
     /// Returns the last snapshot up to `max_snapshot_id` whose commit time is not later than `time_microseconds`.
     /// Returns nullopt if that snapshot is not retained.
     std::optional<proto::SnapshotReference> FindSnapshotAtTime(int64_t time_microseconds, uint64_t max_snapshot_id);
-    /// Returns the retained snapshots in ascending order. No commit time is later than that of the next snapshot.
+    /// Returns the retained snapshots in ascending order, once for each table that their commit changed. No commit time
+    /// is later than that of the next snapshot.
     std::vector<proto::SnapshotDescription> ListSnapshots();
 
     /// Makes sure that `head` has a commit record. Throws UNAVAILABLE if the catalog is behind the commit log or

@@ -8,12 +8,26 @@
 
 namespace splitplan {
 
-std::vector<DeletedRange> ListDeletedRanges(const proto::Segment& segment, uint32_t row_group_index) {
-    const auto& bitmaps = segment.deletion_vector().row_groups();
-    if (std::cmp_greater_equal(row_group_index, bitmaps.size())) {
-        return {};
+proto::RowBitmap EncodeRowBitmap(std::vector<DeletedRange> ranges) {
+    std::ranges::sort(ranges, {}, &DeletedRange::begin);
+    proto::RowBitmap bitmap;
+    auto& run_lengths = *bitmap.mutable_run_lengths();
+    uint64_t encoded_end = 0;
+    for (const DeletedRange& range : ranges) {
+        if (run_lengths.empty() || range.begin > encoded_end) {
+            run_lengths.Add(range.begin - encoded_end);
+            run_lengths.Add(0);
+            encoded_end = range.begin;
+        }
+        if (range.end > encoded_end) {
+            *run_lengths.rbegin() += range.end - std::exchange(encoded_end, range.end);
+        }
     }
-    const auto& run_lengths = bitmaps[static_cast<int>(row_group_index)].run_lengths();
+    return bitmap;
+}
+
+std::vector<DeletedRange> DecodeRowBitmap(const proto::RowBitmap& bitmap) {
+    const auto& run_lengths = bitmap.run_lengths();
     std::vector<DeletedRange> ranges;
     uint64_t end = 0;
     for (int index = 0; index + 1 < run_lengths.size(); index += 2) {
@@ -22,6 +36,23 @@ std::vector<DeletedRange> ListDeletedRanges(const proto::Segment& segment, uint3
         ranges.push_back({.begin = begin, .end = end});
     }
     return ranges;
+}
+
+bool ShouldRewriteSegment(const proto::Segment& segment) {
+    // Tree nodes and tasks hold a vector inline, so it must stay small: about 50 kB. See journal/deletion-vectors.md.
+    constexpr int64_t kMaxDeletedRangeCount = 16'384;
+    int64_t range_count = 0;
+    for (const proto::RowBitmap& bitmap : segment.deletion_vector().row_groups()) {
+        range_count += bitmap.run_lengths_size() / 2;
+    }
+    // A rewrite of a file that is mostly deleted copies fewer rows than were deleted from it.
+    return range_count > kMaxDeletedRangeCount || CountLiveRows(segment) < segment.deletion_vector().row_count();
+}
+
+std::vector<DeletedRange> ListDeletedRanges(const proto::Segment& segment, uint32_t row_group_index) {
+    const auto& bitmaps = segment.deletion_vector().row_groups();
+    return std::cmp_less(row_group_index, bitmaps.size()) ? DecodeRowBitmap(bitmaps[static_cast<int>(row_group_index)])
+                                                          : std::vector<DeletedRange>();
 }
 
 std::vector<DeletedRange> ListDeletedRanges(const proto::Segment& segment) {

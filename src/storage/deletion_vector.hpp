@@ -27,6 +27,21 @@ inline uint64_t CountLiveRows(const proto::Segment& segment) {
 
 inline uint64_t CountLiveRows(const proto::NodeReference& subtree) { return subtree.row_count(); }
 
+/// Adds `row_index` to the last of `ranges` if it follows it, and otherwise as a new range.
+inline void AppendDeletedRow(uint64_t row_index, std::vector<DeletedRange>& ranges) {
+    if (ranges.empty() || ranges.back().end != row_index) {
+        ranges.push_back({.begin = row_index});
+    }
+    ranges.back().end = row_index + 1;
+}
+
+/// `ranges` can overlap, and be in any order.
+proto::RowBitmap EncodeRowBitmap(std::vector<DeletedRange> ranges);
+std::vector<DeletedRange> DecodeRowBitmap(const proto::RowBitmap& bitmap);
+
+/// Returns true if the live rows of `segment` should be copied to a new file, instead of committing its vector.
+bool ShouldRewriteSegment(const proto::Segment& segment);
+
 /// Returns ascending, disjoint ranges of row indexes within one row group.
 std::vector<DeletedRange> ListDeletedRanges(const proto::Segment& segment, uint32_t row_group_index);
 

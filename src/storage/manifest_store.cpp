@@ -42,7 +42,7 @@ void CheckFormatVersion(uint32_t format_version, std::string_view object_key) {
 }
 
 std::shared_ptr<const proto::Manifest> ManifestStore::ReadManifest(const proto::SnapshotReference& snapshot) {
-    if (snapshot.snapshot_id() == 0) {
+    if (snapshot.snapshot_id() == 0 && snapshot.manifest_digest().empty()) {  // Not a layer on the empty database.
         return std::make_shared<proto::Manifest>();
     }
     if (auto manifest = cache_.FindMessage(snapshot.manifest_digest())) {

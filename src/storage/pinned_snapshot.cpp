@@ -4,8 +4,19 @@
 
 #include "base/error.hpp"
 #include "storage/segment_tree.hpp"
+#include "storage/table_ids.hpp"
 
 namespace splitplan {
+namespace {
+
+proto::CommitRecord MakeLayerRecord(const proto::SnapshotReference& layer, const PinnedSnapshot& base) {
+    proto::CommitRecord record = base.GetRecord();
+    record.mutable_snapshot()->set_manifest_key(layer.manifest_key());
+    record.mutable_snapshot()->set_manifest_digest(layer.manifest_digest());
+    return record;
+}
+
+}  // namespace
 
 PinnedSnapshot::PinnedSnapshot(ManifestStore& manifests, proto::CommitRecord record,
                                std::unique_ptr<NodePin::Hold> hold)
@@ -18,6 +29,17 @@ PinnedSnapshot::PinnedSnapshot(ManifestStore& manifests, proto::CommitRecord rec
         *description.mutable_schema() = table.schema();
         description.set_row_count(table.root().row_count());
     }
+}
+
+PinnedSnapshot::PinnedSnapshot(const proto::SnapshotReference& layer, std::shared_ptr<const PinnedSnapshot> base)
+    : PinnedSnapshot(base->manifests_, MakeLayerRecord(layer, *base), nullptr) {
+    base_ = std::move(base);
+}
+
+uint64_t PinnedSnapshot::GetGrantSnapshotId(uint64_t table_id) const {
+    // A table that a transaction has created or renamed is part of the next snapshot.
+    const proto::TableState* table = base_ ? FindTable(table_id) : nullptr;
+    return table != nullptr ? std::max(GetId(), GetNamingSnapshotId(*table)) : GetId();
 }
 
 SegmentList PinnedSnapshot::FindSegments(uint64_t table_id, const std::vector<proto::ColumnRange>& ranges) const {
@@ -43,11 +65,18 @@ const proto::TableState& PinnedSnapshot::GetTable(std::string_view table_name) c
                 table_name, GetId());
 }
 
-const proto::TableState& PinnedSnapshot::GetTable(uint64_t table_id) const {
+const proto::TableState* PinnedSnapshot::FindTable(uint64_t table_id) const {
     for (const auto& table : manifest_->tables()) {
         if (table.schema().table_id() == table_id) {
-            return table;
+            return &table;
         }
+    }
+    return nullptr;
+}
+
+const proto::TableState& PinnedSnapshot::GetTable(uint64_t table_id) const {
+    if (const auto* table = FindTable(table_id)) {
+        return *table;
     }
     throw Error(ErrorCode::kTableNotFound, "table_id={} does not exist in snapshot_id={}", table_id, GetId());
 }

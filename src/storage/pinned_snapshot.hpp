@@ -14,9 +14,12 @@ namespace splitplan {
 class PinnedSnapshot final : public Snapshot {
 public:
     PinnedSnapshot(ManifestStore& manifests, proto::CommitRecord record, std::unique_ptr<NodePin::Hold> hold);
+    /// Opens an uncommitted layer on `base`. It has the same snapshot_id, and another manifest.
+    PinnedSnapshot(const proto::SnapshotReference& layer, std::shared_ptr<const PinnedSnapshot> base);
 
     [[nodiscard]] const proto::SnapshotReference& GetReference() const override { return record_.snapshot(); }
     [[nodiscard]] const std::vector<proto::TableDescription>& ListTables() const override { return tables_; }
+    [[nodiscard]] uint64_t GetGrantSnapshotId(uint64_t table_id) const override;
     [[nodiscard]] SegmentList FindSegments(uint64_t table_id,
                                            const std::vector<proto::ColumnRange>& ranges) const override;
     [[nodiscard]] const proto::NodeReference& GetRoot(uint64_t table_id) const override {
@@ -33,10 +36,13 @@ public:
     [[nodiscard]] const proto::ViewState& GetView(uint64_t view_id) const override;
 
     [[nodiscard]] uint64_t GetId() const { return record_.snapshot().snapshot_id(); }
+    /// Returns the committed snapshot below an uncommitted layer, and otherwise null.
+    [[nodiscard]] const std::shared_ptr<const PinnedSnapshot>& GetBase() const { return base_; }
     [[nodiscard]] const proto::CommitRecord& GetRecord() const { return record_; }
     [[nodiscard]] const proto::Manifest& GetManifest() const { return *manifest_; }
     /// Ignores ASCII case. Returns null if there is no such table.
     [[nodiscard]] const proto::TableState* FindTable(std::string_view table_name) const;
+    [[nodiscard]] const proto::TableState* FindTable(uint64_t table_id) const;
     /// Both throw TABLE_NOT_FOUND.
     [[nodiscard]] const proto::TableState& GetTable(std::string_view table_name) const;
     [[nodiscard]] const proto::TableState& GetTable(uint64_t table_id) const;
@@ -45,6 +51,7 @@ private:
     ManifestStore& manifests_;
     proto::CommitRecord record_;
     std::unique_ptr<NodePin::Hold> hold_;
+    std::shared_ptr<const PinnedSnapshot> base_;
     std::shared_ptr<const proto::Manifest> manifest_;
     std::vector<proto::TableDescription> tables_;
 };

@@ -19,6 +19,10 @@ public:
 
     [[nodiscard]] virtual const proto::SnapshotReference& GetReference() const = 0;
     [[nodiscard]] virtual const std::vector<proto::TableDescription>& ListTables() const = 0;
+    /// Returns the snapshot_id that a grant must cover for `table_id` to be readable.
+    [[nodiscard]] virtual uint64_t GetGrantSnapshotId(uint64_t /*table_id*/) const {
+        return GetReference().snapshot_id();
+    }
     /// Returns the segments of `table_id` whose column ranges overlap all of `ranges`, in a repeatable order.
     [[nodiscard]] virtual SegmentList FindSegments(uint64_t table_id,
                                                    const std::vector<proto::ColumnRange>& ranges) const = 0;

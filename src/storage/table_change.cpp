@@ -10,6 +10,7 @@
 #include "storage/deletion_vector.hpp"
 #include "storage/schema_validation.hpp"
 #include "storage/segment_tree.hpp"
+#include "storage/table_ids.hpp"
 #include "storage/view_change.hpp"
 
 namespace splitplan {
@@ -19,23 +20,25 @@ namespace {
 constexpr int kMaxTableCount = 2000;
 
 /// CommitRecord.operation of each TableOperation.
-constexpr std::array kOperationNames{
-    "append",      "replace",     "compact",   "add_column",     "drop_table", kRollbackOperationName,
-    "create_view", "update_view", "drop_view", "set_cluster_key"};
+constexpr std::array kOperationNames{"append",
+                                     "replace",
+                                     "compact",
+                                     "add_column",
+                                     kDropOperationName,
+                                     kRollbackOperationName,
+                                     "create_view",
+                                     "update_view",
+                                     "drop_view",
+                                     "set_cluster_key",
+                                     "create_table",
+                                     "alter_table",
+                                     kRenameOperationName};
 
-void CheckTableLimit(const PinnedSnapshot& parent) {
-    if (parent.GetManifest().tables_size() >= kMaxTableCount) {
-        throw Error(ErrorCode::kLimitExceeded, "the database has reached its limit of {} tables; drop a table",
-                    kMaxTableCount);
-    }
-}
-
-proto::TableState CreateTable(const PinnedSnapshot& parent, const proto::TableSchema& schema) {
-    CheckTableLimit(parent);
+proto::TableState CreateTable(const proto::TableSchema& schema, uint64_t table_id) {
     ValidateSchema(schema);
     proto::TableState table;
     *table.mutable_schema() = schema;
-    table.mutable_schema()->set_table_id(parent.GetId() + 1);
+    table.mutable_schema()->set_table_id(table_id);
     table.mutable_schema()->set_schema_version(1);
     for (const auto& column : schema.columns()) {
         table.set_last_column_id(std::max(table.last_column_id(), column.column_id()));
@@ -45,9 +48,6 @@ proto::TableState CreateTable(const PinnedSnapshot& parent, const proto::TableSc
 
 /// The new table_id makes concurrent writes conflict, and keeps reused segment ids and schema versions out of caches.
 proto::TableState RestoreTable(const PinnedSnapshot& parent, const PinnedSnapshot& snapshot, const std::string& name) {
-    if (parent.FindTable(name) == nullptr) {
-        CheckTableLimit(parent);
-    }
     const proto::TableState* past_table = snapshot.FindTable(name);
     if (past_table == nullptr) {
         throw Error(ErrorCode::kTableNotFound,
@@ -60,9 +60,35 @@ proto::TableState RestoreTable(const PinnedSnapshot& parent, const PinnedSnapsho
     return table;
 }
 
+bool ReplacesSchema(const TableChange& change) {
+    return change.operation == TableOperation::kAlterTable || change.operation == TableOperation::kRenameTable;
+}
+
+/// Returns the table of `parent` whose state `change` replaces, if any.
+const proto::TableState* FindChangedTable(const PinnedSnapshot& parent, const TableChange& change) {
+    if (ReplacesSchema(change)) {
+        return &parent.GetTable(change.table.table_id());
+    }
+    return change.operation == TableOperation::kCreateTable ? nullptr : parent.FindTable(change.table.name());
+}
+
+proto::TableState AlterTable(const PinnedSnapshot& parent, const TableChange& change) {
+    ValidateSchema(change.table);
+    proto::TableState table = parent.GetTable(change.table.table_id());
+    DropDependentViews(change.table, table);
+    *table.mutable_schema() = change.table;
+    if (change.operation == TableOperation::kRenameTable) {
+        table.set_rename_snapshot_id(parent.GetId() + 1);
+    }
+    return table;
+}
+
 /// Returns the state of the table that `change` applies to.
-proto::TableState ResolveTable(const PinnedSnapshot& parent, const TableChange& change) {
+proto::TableState ResolveTable(const PinnedSnapshot& parent, const TableChange& change, size_t change_index) {
     const proto::TableSchema& schema = change.table;
+    if (ReplacesSchema(change)) {
+        return AlterTable(parent, change);
+    }
     if (change.operation == TableOperation::kRollback) {
         return RestoreTable(parent, *change.restored_snapshot, schema.name());
     }
@@ -70,8 +96,10 @@ proto::TableState ResolveTable(const PinnedSnapshot& parent, const TableChange& 
         change.operation == TableOperation::kSetClusterKey) {
         return parent.GetTable(schema.name());
     }
-    if (schema.table_id() == 0 && parent.FindTable(schema.name()) == nullptr) {
-        return CreateTable(parent, schema);
+    if (change.operation == TableOperation::kCreateTable ||
+        (schema.table_id() == 0 && parent.FindTable(schema.name()) == nullptr)) {
+        return CreateTable(schema,
+                           schema.table_id() != 0 ? schema.table_id() : MakeTableId(parent.GetId() + 1, change_index));
     }
     const proto::TableState& table = parent.GetTable(schema.name());
     CheckSchemaCompatibility(table.schema(), schema);
@@ -87,24 +115,8 @@ void AddColumn(proto::TableState& table, proto::ColumnSchema column) {
     ValidateSchema(schema);
 }
 
-void SetClusterKey(proto::TableSchema& schema, const std::vector<std::string>& column_names) {
-    schema.clear_cluster_column_ids();
-    for (const std::string& name : column_names) {
-        const auto column = std::ranges::find_if(
-            schema.columns(), [&](const auto& other) { return absl::EqualsIgnoreCase(other.name(), name); });
-        if (column == schema.columns().end() ||
-            std::ranges::count(schema.cluster_column_ids(), column->column_id()) > 0) {
-            throw Error(ErrorCode::kInvalidArgument,
-                        "the cluster key names \"{}\", which is repeated or is not a column of table \"{}\"", name,
-                        schema.name());
-        }
-        schema.add_cluster_column_ids(column->column_id());
-    }
-    schema.set_schema_version(schema.schema_version() + 1);
-}
-
 void CheckAllSegmentsExamined(ManifestStore& manifests, const proto::TableState& table, const TableChange& change) {
-    if (table.last_segment_id() == change.last_examined_segment_id) {
+    if (table.last_segment_id() <= change.last_examined_segment_id) {
         return;
     }
     for (const proto::Segment& segment : SearchTree(manifests, table.root(), change.replace_ranges)) {
@@ -121,12 +133,14 @@ void UpdateSegments(ManifestStore& manifests, const PinnedSnapshot& parent, cons
                     proto::TableState& table, proto::Manifest& manifest, ManifestBuilder& builder) {
     std::vector<proto::Segment> new_segments = change.rewritten_segments;
     new_segments.insert(new_segments.end(), change.added_segments.begin(), change.added_segments.end());
-    // Only a compaction's outputs can have deletion vectors, for the rows that were deleted while it ran.
-    std::vector<proto::Segment> files = new_segments;
-    if (change.operation == TableOperation::kCompact) {
-        std::ranges::for_each(files, &proto::Segment::clear_deletion_vector);
+    if (!change.has_trusted_segments) {
+        // A compaction's outputs can have deletion vectors, for the rows that were deleted while it ran.
+        std::vector<proto::Segment> files = new_segments;
+        if (change.operation == TableOperation::kCompact) {
+            std::ranges::for_each(files, &proto::Segment::clear_deletion_vector);
+        }
+        ValidateSegments(table.schema(), files);
     }
-    ValidateSegments(table.schema(), files);
 
     std::vector<TreeEdit> edits;
     for (auto& segment : new_segments) {
@@ -153,15 +167,73 @@ uint64_t CountDeletedRows(const TableChange& change) {
         input_row_count += CountLiveRows(segment);
         output_row_count += segment.row_count() - deletion_vector.row_count();
     }
-    if (change.operation == TableOperation::kReplace ? output_row_count > input_row_count
-                                                     : output_row_count != input_row_count) {
+    if (change.operation == TableOperation::kCompact ? output_row_count != input_row_count
+                                                     : output_row_count > input_row_count) {
         throw Error(ErrorCode::kInternal, "a rewrite of table \"{}\" turned {} rows into {}; nothing was committed",
                     change.table.name(), input_row_count, output_row_count);
     }
     return input_row_count - output_row_count;
 }
 
+/// Applies `change` to the tables of `manifest`, and returns the fields of its CommitRecord that describe a table.
+proto::CommitRecord ApplyChange(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
+                                size_t change_index, proto::Manifest& manifest, ManifestBuilder& builder) {
+    proto::TableState table = ResolveTable(parent, change, change_index);
+    table.set_last_column_id(std::max(table.last_column_id(), change.last_column_id));
+    if (change.operation == TableOperation::kAddColumn) {
+        AddColumn(table, change.added_column);
+    } else if (change.operation == TableOperation::kSetClusterKey) {
+        SetClusterKey(*table.mutable_schema(), change.cluster_column_names);
+    } else if (change.operation == TableOperation::kReplace) {
+        CheckAllSegmentsExamined(manifests, table, change);
+    }
+    UpdateSegments(manifests, parent, change, table, manifest, builder);
+
+    const proto::TableState* parent_table = FindChangedTable(parent, change);
+    proto::CommitRecord record;
+    record.set_operation(kOperationNames.at(static_cast<size_t>(change.operation)));
+    record.set_table_name(table.schema().name());
+    record.set_table_id(table.schema().table_id());
+    record.set_added_row_count(SumRowCounts(change.added_segments));
+    record.set_removed_row_count(CountDeletedRows(change));
+    if (record.added_row_count() > 0 || record.removed_row_count() > 0) {
+        table.set_row_version(table.row_version() + 1);
+    }
+    if (change.operation == TableOperation::kRollback) {
+        record.set_added_row_count(table.root().row_count());
+    }
+    if (change.operation == TableOperation::kRollback || change.operation == TableOperation::kDropTable) {
+        record.set_removed_row_count(parent_table ? parent_table->root().row_count() : 0);
+    }
+
+    auto& tables = *manifest.mutable_tables();
+    const auto get_table_id = [](const proto::TableState& state) { return state.schema().table_id(); };
+    const auto position = std::ranges::find(tables, get_table_id(parent_table ? *parent_table : table), get_table_id);
+    if (change.operation == TableOperation::kDropTable) {
+        tables.erase(position);
+    } else {
+        (position == tables.end() ? *tables.Add() : *position) = std::move(table);
+    }
+    return record;
+}
+
 }  // namespace
+
+void SetClusterKey(proto::TableSchema& schema, const std::vector<std::string>& column_names) {
+    schema.clear_cluster_column_ids();
+    for (const std::string& name : column_names) {
+        const auto column = std::ranges::find_if(
+            schema.columns(), [&](const auto& other) { return absl::EqualsIgnoreCase(other.name(), name); });
+        if (column == schema.columns().end() ||
+            std::ranges::count(schema.cluster_column_ids(), column->column_id()) > 0) {
+            throw Error(ErrorCode::kInvalidArgument,
+                        "the cluster key names \"{}\", which is repeated or is not a column of table \"{}\"", name,
+                        schema.name());
+        }
+        schema.add_cluster_column_ids(column->column_id());
+    }
+    schema.set_schema_version(schema.schema_version() + 1);
+}
 
 uint64_t SumRowCounts(std::span<const proto::Segment> segments) {
     uint64_t row_count = 0;
@@ -172,7 +244,7 @@ uint64_t SumRowCounts(std::span<const proto::Segment> segments) {
 }
 
 bool IsCommitUndone(const proto::TableState* table, const proto::CommitRecord& commit) {
-    const bool is_drop = commit.operation() == kOperationNames.at(static_cast<size_t>(TableOperation::kDropTable));
+    const bool is_drop = commit.operation() == kDropOperationName;
     if (table == nullptr) {
         return !is_drop;
     }
@@ -187,44 +259,27 @@ bool IsCommitUndone(const proto::TableState* table, const proto::CommitRecord& c
                                           : snapshot_id > restored->second;
 }
 
-Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
-                 LeaseId writer_lease_id, uint32_t format_version) {
-    proto::TableState table = ResolveTable(parent, change);
-    if (change.operation == TableOperation::kAddColumn) {
-        AddColumn(table, change.added_column);
-    } else if (change.operation == TableOperation::kSetClusterKey) {
-        SetClusterKey(*table.mutable_schema(), change.cluster_column_names);
-    } else if (change.operation == TableOperation::kReplace) {
-        CheckAllSegmentsExamined(manifests, table, change);
-    }
+Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, std::span<const TableChange> changes,
+                 LeaseId writer_lease_id, uint32_t format_version,
+                 const std::optional<std::string>& transaction_edits) {
     ManifestBuilder builder(writer_lease_id);
     proto::Manifest manifest;
     *manifest.mutable_parent() = parent.GetReference();
-    UpdateSegments(manifests, parent, change, table, manifest, builder);
-
-    auto& tables = *manifest.mutable_tables() = parent.GetManifest().tables();
-    const proto::TableState* parent_table = parent.FindTable(table.schema().name());
-    const auto get_table_id = [](const proto::TableState& state) { return state.schema().table_id(); };
-    const auto position = std::ranges::find(tables, get_table_id(parent_table ? *parent_table : table), get_table_id);
-    if (change.operation == TableOperation::kDropTable) {
-        tables.erase(position);
-    } else {
-        (position == tables.end() ? *tables.Add() : *position) = table;
+    *manifest.mutable_tables() = parent.GetManifest().tables();
+    if (transaction_edits) {
+        manifest.set_transaction_edits(*transaction_edits);
     }
-
     proto::CommitRecord record =
         MakeCommitRecord({.catalog_epoch = parent.GetReference().catalog_epoch(), .snapshot_id = parent.GetId() + 1},
-                         kOperationNames.at(static_cast<size_t>(change.operation)), format_version);
+                         "", format_version);
     record.mutable_snapshot()->set_manifest_key(builder.GetKey());
-    record.set_table_name(table.schema().name());
-    record.set_table_id(table.schema().table_id());
-    record.set_added_row_count(SumRowCounts(change.added_segments));
-    record.set_removed_row_count(CountDeletedRows(change));
-    if (change.operation == TableOperation::kRollback) {
-        record.set_added_row_count(table.root().row_count());
+    for (size_t index = 0; index < changes.size(); ++index) {
+        (index == 0 ? record : *record.add_further_tables())
+            .MergeFrom(ApplyChange(manifests, parent, changes[index], index, manifest, builder));
     }
-    if (change.operation == TableOperation::kRollback || change.operation == TableOperation::kDropTable) {
-        record.set_removed_row_count(parent_table ? parent_table->root().row_count() : 0);
+    if (manifest.tables_size() > std::max(kMaxTableCount, parent.GetManifest().tables_size())) {
+        throw Error(ErrorCode::kLimitExceeded, "the database has reached its limit of {} tables; drop a table",
+                    kMaxTableCount);
     }
     return {.manifest_content = builder.FinishManifest(std::move(manifest), format_version),
             .record = std::move(record)};

@@ -18,11 +18,17 @@ enum class TableOperation : uint8_t {
     kCreateView,
     kUpdateView,
     kDropView,
-    kSetClusterKey
+    kSetClusterKey,
+    kCreateTable,  ///< Unlike an append, never applies to an existing table. The caller checks that the name is free.
+    kAlterTable,   ///< Replaces the schema of the table with the same table_id, and can change its rows.
+    kRenameTable,  ///< Like kAlterTable, with a new name.
 };
 
 /// CommitRecord.operation of the only kind of commit that can name objects which its parent does not.
 inline constexpr const char* kRollbackOperationName = "rollback";
+/// The CommitRecord.operation values after which a name can belong to another table.
+inline constexpr const char* kDropOperationName = "drop_table";
+inline constexpr const char* kRenameOperationName = "rename_table";
 
 /// Replaces the deletion vector of a segment, which keeps its segment_id.
 struct SegmentUpdate {
@@ -64,12 +70,18 @@ struct TableChange {
     SnapshotPointer restored_snapshot;  ///< Holds the state to which kRollback returns the table.
     proto::ViewState view;              ///< For kCreateView and kDropView.
     std::vector<ViewEdit> view_edits;
+    uint32_t last_column_id = 0;  ///< Optional. Counts the ids of columns that `table` no longer has.
+    /// A write stage stored the new segments. They can have deletion vectors, and columns that `table` has dropped.
+    bool has_trusted_segments = false;
 };
 
 struct Layer {
     std::string manifest_content;
     proto::CommitRecord record;  ///< Lacks the manifest's digest, the batch id and the content digest.
 };
+
+/// Also increments the schema_version. Throws INVALID_ARGUMENT for an unknown or repeated name.
+void SetClusterKey(proto::TableSchema& schema, const std::vector<std::string>& column_names);
 
 /// Does not count deleted rows.
 uint64_t SumRowCounts(std::span<const proto::Segment> segments);
@@ -78,9 +90,11 @@ uint64_t SumRowCounts(std::span<const proto::Segment> segments);
 /// commit's table name, or nullptr.
 bool IsCommitUndone(const proto::TableState* table, const proto::CommitRecord& commit);
 
-/// Returns the layer that applies `change` to `parent`. Throws COMMIT_CONFLICT if a commit since the change was
+/// Returns the layer that applies `changes` to `parent`. Throws COMMIT_CONFLICT if a commit since a change was
 /// prepared invalidates it.
-Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
-                 LeaseId writer_lease_id, uint32_t format_version);
+/// The changes are of different tables. A layer with `transaction_edits` is never committed.
+Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, std::span<const TableChange> changes,
+                 LeaseId writer_lease_id, uint32_t format_version,
+                 const std::optional<std::string>& transaction_edits = std::nullopt);
 
 }  // namespace splitplan

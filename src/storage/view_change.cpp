@@ -191,6 +191,23 @@ std::optional<ViewLocation> FindView(const PinnedSnapshot& snapshot, std::string
     return std::nullopt;
 }
 
+void DropDependentViews(const proto::TableSchema& new_schema, proto::TableState& table) {
+    const auto is_dependent = [&](const proto::ViewState& view) {
+        const bool has_definition = new_schema.name() == table.schema().name() &&
+                                    std::ranges::all_of(view.base_column_ids(), [&](uint32_t column_id) {
+                                        return HasSameColumn(table.schema(), new_schema, column_id);
+                                    });
+        if (!has_definition && !view.is_automatic()) {
+            throw Error(ErrorCode::kInvalidArgument,
+                        "materialized view or index \"{}\" depends on the name or on a changed column of table "
+                        "\"{}\"; drop it first",
+                        view.name(), table.schema().name());
+        }
+        return !has_definition;
+    };
+    google::protobuf::erase_if(*table.mutable_views(), is_dependent);
+}
+
 void UpdateViews(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
                  std::span<const proto::Segment> new_segments, proto::TableState& table, ManifestBuilder& builder) {
     auto& views = *table.mutable_views();

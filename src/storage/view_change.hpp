@@ -24,4 +24,8 @@ std::optional<ViewLocation> FindView(const PinnedSnapshot& snapshot, std::string
 void UpdateViews(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
                  std::span<const proto::Segment> new_segments, proto::TableState& table, ManifestBuilder& builder);
 
+/// Drops the automatic views of `table` whose definitions `new_schema` invalidates. Throws INVALID_ARGUMENT if it
+/// invalidates another view's.
+void DropDependentViews(const proto::TableSchema& new_schema, proto::TableState& table);
+
 }  // namespace splitplan

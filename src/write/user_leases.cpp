@@ -5,6 +5,15 @@
 
 namespace splitplan {
 
+WriteIdentity MakeWriteIdentity(const Principal& principal, LeaseId lease_id, const std::string& batch_id,
+                                const std::string& content_digest) {
+    return {.lease_id = lease_id,
+            .batch_id = batch_id,
+            .content_digest = content_digest,
+            .has_table_grant = std::bind_front(&Principal::HasTableGrant, principal),
+            .user = principal.user};
+}
+
 proto::WriteLease GrantUserLease(Catalog& catalog, const Principal& principal) {
     proto::WriteLease lease;
     lease.set_lease_id(catalog.GetClient().GrantLease(catalog.GetLeaseTtl()));

@@ -4,8 +4,12 @@
 #include "catalog/catalog.hpp"
 #include "proto/write.pb.h"
 #include "rpc/authentication.hpp"
+#include "storage/committer.hpp"
 
 namespace splitplan {
+
+WriteIdentity MakeWriteIdentity(const Principal& principal, LeaseId lease_id, const std::string& batch_id,
+                                const std::string& content_digest);
 
 proto::WriteLease GrantUserLease(Catalog& catalog, const Principal& principal);
 

@@ -2,7 +2,6 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
-#include "ingest/table_definition.hpp"
 #include "proto/write.grpc.pb.h"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
@@ -14,6 +13,7 @@
 #include "write/table_compaction.hpp"
 #include "write/table_description.hpp"
 #include "write/table_files.hpp"
+#include "write/table_validation.hpp"
 #include "write/user_leases.hpp"
 
 namespace splitplan {
@@ -24,9 +24,6 @@ using grpc::Status;
 
 /// Several times the interval at which an idle coordinator advances its pin.
 constexpr std::chrono::milliseconds kPinAdvanceTimeout(1500);
-constexpr size_t kMaxTypeBytes = size_t{64} << 10;
-/// Every manifest holds one partition value of each table.
-constexpr size_t kMaxPartitionValueBytes = 4096;
 
 proto::CommitResponse MakeCommitResponse(const proto::CommitRecord& record) {
     proto::CommitResponse response;
@@ -34,43 +31,6 @@ proto::CommitResponse MakeCommitResponse(const proto::CommitRecord& record) {
     response.set_row_count(record.added_row_count());
     response.set_deleted_row_count(record.removed_row_count());
     return response;
-}
-
-WriteIdentity MakeWriteIdentity(const Principal& principal, LeaseId lease_id, const std::string& batch_id,
-                                const std::string& content_digest) {
-    return {.lease_id = lease_id,
-            .batch_id = batch_id,
-            .content_digest = content_digest,
-            .has_table_grant = std::bind_front(&Principal::HasTableGrant, principal)};
-}
-
-/// Compaction is exempt, because an earlier release can have stored longer values.
-void ValidatePartitionValues(const proto::CommitRequest& request) {
-    for (const proto::Segment& segment : request.added_segments()) {
-        if (segment.partition_value().size() > kMaxPartitionValueBytes) {
-            throw Error(ErrorCode::kLimitExceeded,
-                        "a value of partition_by='{}' has {} bytes; the limit is {}. Partition by a prefix or a hash",
-                        request.table().partition_by(), segment.partition_value().size(), kMaxPartitionValueBytes);
-        }
-    }
-}
-
-/// A type that clients cannot parse would break their view of every table.
-void ValidateColumnTypes(const std::vector<proto::ColumnSchema>& columns) {
-    IngestSession session({});
-    session.RunQuery("SET enable_external_access = false");
-    for (const auto& column : columns) {
-        if (column.type().size() > kMaxTypeBytes) {
-            throw Error(ErrorCode::kLimitExceeded, "the type of column \"{}\" has {} bytes; the limit is {}",
-                        column.name(), column.type().size(), kMaxTypeBytes);
-        }
-        const duckdb::LogicalType type = ParseTypeName(session, column.type());
-        RequireStorableType(column.name(), type);
-        if (type.ToString() != column.type()) {
-            throw Error(ErrorCode::kInvalidArgument, "column \"{}\" has type {}, which must be spelled {}",
-                        column.name(), column.type(), type.ToString());
-        }
-    }
 }
 
 class WriteService final : public proto::WriteService::Service {
@@ -312,7 +272,9 @@ private:
     std::pair<WriteIdentity, TableChange> ValidateCommit(const ServerContext& context,
                                                          const proto::CommitRequest& request) {
         const WriteIdentity write = AuthorizeCommit(context, request);
-        ValidatePartitionValues(request);
+        for (const proto::Segment& segment : request.added_segments()) {
+            ValidatePartitionValue(request.table(), segment);
+        }
         if (const auto& table = request.table(); table.table_id() == 0) {
             ValidateSchema(table);
             ValidateColumnTypes({table.columns().begin(), table.columns().end()});

@@ -1,20 +1,41 @@
 #include "write/write_stage.hpp"
 
+#include "ingest/segment_writer.hpp"
+#include "plan/plan_codec.hpp"
+#include "storage/deletion_vector.hpp"
 #include "worker/input_source.hpp"
 
 namespace splitplan {
 namespace {
 
-void AppendWriteStage(const proto::SegmentOutput& output, ExecutableQuery& query) {
-    const uint32_t producer_id = query.plan.stages_size() - 1;
-    proto::Stage& stage = *query.plan.add_stages();
-    stage.set_stage_id(producer_id + 1);
+/// Bounds the coordinator's memory for the deleted rows of one write.
+constexpr uint64_t kMaxDeletedRangesPerWrite = 50'000'000;
+
+uint64_t ChooseSegmentRowCount(const QueryResources& resources, const proto::Stage& producer) {
+    const SegmentLimits limits;
+    const uint64_t thread_count = std::max<uint64_t>(CountThreads(*resources.worker_pool.ListRegisteredWorkers()), 1);
+    return std::clamp(producer.estimated_row_count() / thread_count, limits.row_group_row_count,
+                      limits.segment_row_count);
+}
+
+void AppendWriteStage(const QueryResources& resources, const proto::SegmentOutput& output, StagedQuery& staged) {
+    proto::Stage& producer = *staged.query.plan.mutable_stages()->rbegin();
+    // The write stage reads every task of its producer, so a row limit cannot end that early.
+    producer.clear_row_limit();
+    proto::Stage& stage = *staged.query.plan.add_stages();
+    stage.set_stage_id(producer.stage_id() + 1);
     stage.set_parallelism(proto::Stage::PARTITIONS);
     *stage.mutable_segment_output() = output;
+    if (output.segment_row_count() == 0) {
+        stage.mutable_segment_output()->set_segment_row_count(ChooseSegmentRowCount(resources, producer));
+    }
     proto::StageInput& input = *stage.add_inputs();
-    input.set_producer_stage_id(producer_id);
+    input.set_producer_stage_id(producer.stage_id());
     input.set_is_partitioned(true);
-    query.stage_segments.emplace_back();
+    if (!staged.result_types.empty()) {
+        input.set_column_types(SerializeTypes(staged.result_types));
+    }
+    staged.query.stage_segments.emplace_back();
 }
 
 class SegmentSink final : public QuerySink {
@@ -22,12 +43,23 @@ public:
     explicit SegmentSink(const std::function<void(const QueryProgress&)>& report_progress)
         : report_progress_(report_progress) {}
 
-    [[nodiscard]] std::vector<proto::Segment> TakeSegments() { return std::move(segments_); }
+    [[nodiscard]] WriteOutput TakeOutput(proto::QuerySummary summary) {
+        for (auto& [segment_id, parts] : matches_) {
+            output_.matches.push_back(CombineMatches(std::move(parts)));
+        }
+        output_.summary = std::move(summary);
+        return std::move(output_);
+    }
 
-    void OpenResult(const StagedQuery& /*staged*/) override { segments_.clear(); }
-    void RestartResult() override { segments_.clear(); }
+    void OpenResult(const StagedQuery& /*staged*/) override { RestartResult(); }
     void ReportProgress(const QueryProgress& progress) override { report_progress_(progress); }
     void CheckResultSize(uint64_t /*byte_count*/) override {}
+
+    void RestartResult() override {
+        output_ = {};
+        matches_.clear();
+        deleted_range_count_ = 0;
+    }
 
     void AppendResult(const BatchBuffer& batches) override {
         const duckdb::vector<duckdb::LogicalType> types{duckdb::LogicalType::BLOB};
@@ -36,33 +68,64 @@ public:
         chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
         while (read_chunk(chunk)) {
             for (size_t row = 0; row < chunk.size(); ++row) {
-                if (!segments_.emplace_back().ParseFromString(duckdb::StringValue::Get(chunk.GetValue(0, row)))) {
-                    throw Error(ErrorCode::kInvalidBatch, "a write task returned a row that is not a segment");
-                }
+                AddMessage(duckdb::StringValue::Get(chunk.GetValue(0, row)));
             }
         }
     }
 
 private:
+    static proto::SegmentMatch CombineMatches(std::vector<proto::SegmentMatch> parts) {
+        proto::SegmentMatch total;
+        std::vector<DeletedRange> ranges;
+        for (const proto::SegmentMatch& part : parts) {
+            total.set_segment_id(part.segment_id());
+            total.set_row_count(total.row_count() + part.row_count());
+            total.set_checksum(total.checksum() + part.checksum());
+            total.set_changed_row_count(total.changed_row_count() + part.changed_row_count());
+            std::ranges::copy(DecodeRowBitmap(part.deleted_rows()), std::back_inserter(ranges));
+        }
+        *total.mutable_deleted_rows() = EncodeRowBitmap(std::move(ranges));
+        return total;
+    }
+
+    void AddMessage(const std::string& bytes) {
+        proto::WriteTaskOutput message;
+        if (!message.ParseFromString(bytes)) {
+            throw Error(ErrorCode::kInvalidBatch, "a write task returned a row that is not a WriteTaskOutput");
+        }
+        output_.inserted_row_count += message.inserted_row_count();
+        deleted_range_count_ += message.match().deleted_rows().run_lengths_size() / 2;
+        if (deleted_range_count_ > kMaxDeletedRangesPerWrite) {
+            throw Error(ErrorCode::kLimitExceeded,
+                        "the statement changes more than {} separate ranges of rows; divide it with a condition, or "
+                        "write the table again with CREATE OR REPLACE TABLE AS",
+                        kMaxDeletedRangesPerWrite);
+        }
+        if (message.has_segment()) {
+            output_.segments.push_back(std::move(*message.mutable_segment()));
+        } else if (message.has_match()) {
+            auto& parts = matches_[message.match().segment_id()];
+            parts.push_back(std::move(*message.mutable_match()));
+        }
+    }
+
     const std::function<void(const QueryProgress&)>& report_progress_;
-    std::vector<proto::Segment> segments_;
+    WriteOutput output_;
+    std::map<uint64_t, std::vector<proto::SegmentMatch>> matches_;  ///< By segment_id.
+    uint64_t deleted_range_count_ = 0;
 };
 
 }  // namespace
 
-std::vector<proto::Segment> RunWriteQuery(const QueryResources& resources, const QueryPlan& plan,
-                                          const proto::SegmentOutput& output,
-                                          const std::function<void(const QueryProgress&)>& report_progress) {
+WriteOutput RunWriteStage(const QueryResources& resources, const QueryPlan& plan, const proto::SegmentOutput& output,
+                          const std::function<void(const QueryProgress&)>& report_progress) {
     const auto plan_stages = [&](const ObservedRowCounts& observed_row_counts) {
         StagedQuery staged = plan.plan_stages(observed_row_counts);
-        // The write stage reads every task of its producer, so a row limit cannot end that early.
-        staged.query.plan.mutable_stages()->rbegin()->clear_row_limit();
-        AppendWriteStage(output, staged.query);
+        AppendWriteStage(resources, output, staged);
         return staged;
     };
     SegmentSink sink(report_progress);
-    RunQuery(resources, {.plan_stages = plan_stages, .can_restart = plan.can_restart}, sink);
-    return sink.TakeSegments();
+    return sink.TakeOutput(RunQuery(resources, {.plan_stages = plan_stages, .can_restart = plan.can_restart}, sink));
 }
 
 }  // namespace splitplan

@@ -172,7 +172,7 @@ private:
         }
         auto inputs = PhysicalBridgeUpload::CollectInputs(context, *this);
         CorrectProfile(context, remote_description_);
-        return std::make_unique<FragmentReader>(context, *fragment_, std::move(inputs));
+        return std::make_unique<FragmentReader>(context, *fragment_, std::move(inputs), shares_pin_);
     }
 
     std::shared_ptr<RemoteFragment> fragment_;
@@ -195,6 +195,12 @@ LogicalBridge::LogicalBridge(RemoteFragment fragment,
     : fragment_(std::make_shared<RemoteFragment>(std::move(fragment))) {
     children = std::move(local_inputs);
     SetEstimatedCardinality(fragment_->plan->estimated_cardinality);
+}
+
+duckdb::vector<duckdb::ColumnBinding> LogicalBridge::GetColumnBindings() {
+    auto bindings = fragment_->plan->GetColumnBindings();
+    bindings.resize(fragment_->downloads.size());
+    return bindings;
 }
 
 void LogicalBridge::ResolveTypes() {
@@ -220,7 +226,7 @@ duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& conte
         uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*plan), *columns, sort_column,
                                                               cache_slots[uploads.size()]));
     }
-    StatementSchemas schemas{.has_unscanned_tables = has_unscanned_tables};
+    StatementSchemas schemas{.has_unscanned_tables = has_unscanned_tables, .has_write = IsWrite()};
     for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
         schemas.by_catalog_name[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).GetBoundSchemas();
     }

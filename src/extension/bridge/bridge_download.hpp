@@ -23,9 +23,10 @@ public:
     /// Set if the download must fail once its pipeline has discarded too many raw rows.
     std::shared_ptr<KeptRows> kept_rows;
 
+    [[nodiscard]] bool IsWrite() const { return fragment_->write != nullptr; }
     [[nodiscard]] bool HasUnlimitedRawRows() const { return fragment_->has_raw_rows && !fragment_->raw_download; }
 
-    duckdb::vector<duckdb::ColumnBinding> GetColumnBindings() override { return fragment_->plan->GetColumnBindings(); }
+    duckdb::vector<duckdb::ColumnBinding> GetColumnBindings() override;
     [[nodiscard]] std::string GetName() const override { return "BRIDGE_DOWNLOAD"; }
     [[nodiscard]] bool SupportSerialization() const override { return false; }
     duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext& context,
@@ -42,6 +43,7 @@ private:
 struct StatementSchemas {
     duckdb::case_insensitive_map_t<SchemaChecksums> by_catalog_name;
     bool has_unscanned_tables = false;
+    bool has_write = false;
 };
 
 /// Returns nullptr unless `node` is the download of a LogicalBridge.

@@ -11,6 +11,7 @@
 #include "extension/bridge/bridge_upload.hpp"
 #include "placement/enum_labels.hpp"
 #include "placement/folded_labels.hpp"
+#include "placement/remote_write.hpp"
 #include "plan/plan_leaves.hpp"
 
 namespace splitplan {
@@ -164,7 +165,8 @@ ExplainParameters DescribeUpload(const std::vector<UploadColumn>& columns) {
     std::vector<std::string> lines;
     for (const auto& column : columns) {
         if (column.exposure != ColumnExposure::kNone) {
-            lines.push_back(std::format("{} ({})", column.name, DescribeExposure(column.exposure)));
+            lines.push_back(
+                std::format("{} ({})", column.name, column.is_stored ? "stored" : DescribeExposure(column.exposure)));
         }
     }
     ExplainParameters parameters;
@@ -184,6 +186,11 @@ ExplainParameters DescribeDownload(const RemoteFragment& fragment) {
         });
     if (const std::string description = DescribeSentLabels(fragment); !description.empty()) {
         parameters["Labels Sent"] = description;
+    }
+    if (fragment.write) {
+        const proto::WriteStatement& statement = fragment.write->statement;
+        parameters["Remote Write"] = std::format("{} {}", proto::WriteStatement::Operation_Name(statement.operation()),
+                                                 statement.table().name());
     }
     if (!fragment.local_reason.empty()) {
         parameters["Reason"] = fragment.local_reason;

@@ -1,6 +1,7 @@
 #include "extension/bridge/fragment_reader.hpp"
 
 #include "extension/bridge/upload_reducer.hpp"
+#include "extension/write/write_execution.hpp"
 
 namespace splitplan {
 namespace {
@@ -29,13 +30,17 @@ void DecodeConstant(const duckdb::Value& constant, duckdb::Vector& ids, uint64_t
 }  // namespace
 
 FragmentReader::FragmentReader(duckdb::ClientContext& context, const RemoteFragment& fragment,
-                               std::vector<SharedInput> inputs)
+                               std::vector<SharedInput> inputs, bool has_other_calls)
     : fragment_(fragment), runner_(context, fragment), inputs_(std::move(inputs)) {
     std::vector<SharedUpload> uploads;
     uploads.reserve(inputs_.size());
     for (const auto& input : inputs_) {
         SetConstantIds(*input, fragment.uploads[uploads.size()]);
         uploads.push_back(input->upload);
+    }
+    if (fragment.write) {
+        write_ = std::make_shared<WriteExecution>(context, fragment, uploads, has_other_calls);
+        return;
     }
     local_result_ = ReduceLargeUploads(context, fragment, runner_, uploads);
     if (local_result_) {
@@ -53,7 +58,33 @@ duckdb::DataChunk* FragmentReader::ReadPlanChunk(const duckdb::InterruptState& t
     return local_result_->Scan(local_scan_, local_chunk_) ? &local_chunk_ : nullptr;
 }
 
+uint32_t FragmentReader::GetProgressPercent() const {
+    if (write_) {
+        return write_->GetProgressPercent();
+    }
+    return remote_result_ != nullptr ? remote_result_->GetProgressPercent() : 100;
+}
+
+duckdb::SourceResultType FragmentReader::ReadWriteResult(duckdb::DataChunk& chunk, const duckdb::InterruptState& task) {
+    if (has_write_result_) {
+        return duckdb::SourceResultType::FINISHED;
+    }
+    const auto row_count = write_->PollRowCount([task] { task.Callback(); });
+    if (!row_count) {
+        return duckdb::SourceResultType::BLOCKED;
+    }
+    has_write_result_ = true;
+    runner_.RecordCall(write_->GetStatistics());
+    runner_.PublishStatistics();
+    chunk.SetValue(0, 0, duckdb::Value::BIGINT(static_cast<int64_t>(*row_count)));
+    chunk.SetCardinality(1);
+    return duckdb::SourceResultType::HAVE_MORE_OUTPUT;
+}
+
 duckdb::SourceResultType FragmentReader::ReadChunk(duckdb::DataChunk& chunk, const duckdb::InterruptState& task) {
+    if (write_) {
+        return ReadWriteResult(chunk, task);
+    }
     auto* plan_chunk = ReadPlanChunk(task);
     if (plan_chunk == nullptr) {
         runner_.PublishStatistics();

@@ -25,6 +25,7 @@ public:
     SharedRows RunLocalPlan(OperatorPointer plan, const std::vector<SharedUpload>& uploads,
                             const SharedRows& downloaded_rows);
 
+    void RecordCall(const QueryStatistics& call) { statistics_.AddCall(call); }
     void RecordUploadRewrite(std::string name) { statistics_.upload_rewrite = std::move(name); }
     [[nodiscard]] QueryStatistics GetStatistics() const;
     /// Adds the statistics of all remote calls to the connection's, once. The destructor calls it too, but can run on

@@ -34,12 +34,29 @@ std::string SerializeRemotePlan(duckdb::LogicalOperator& plan, const std::vector
     });
 }
 
-RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& fragment, duckdb::LogicalOperator& plan,
-                         const std::vector<SharedUpload>& uploads) {
+/// A coordinator sees one call, so only the client can apply the limit to all the calls of a statement.
+void CountDownloadedBytes(duckdb::ClientContext& context, uint64_t byte_count, uint64_t max_bytes) {
+    if (ConnectionState::Get(context)->AddDownloadedBytes(byte_count) > max_bytes && max_bytes != 0) {
+        throw Error(ErrorCode::kDownloadLimitExceeded,
+                    "the statement's downloads together exceed max_download_bytes={}; EXPLAIN gives the reason for "
+                    "each; filter or aggregate them, or raise the limit",
+                    max_bytes);
+    }
+}
+
+}  // namespace
+
+std::map<uint32_t, SharedUpload> SelectUsedUploads(duckdb::LogicalOperator& plan,
+                                                   const std::vector<SharedUpload>& uploads) {
     std::map<uint32_t, SharedUpload> used_uploads;
     for (const uint32_t input_id : ListInputIds(plan)) {
         used_uploads.emplace(input_id, uploads.at(input_id));
     }
+    return used_uploads;
+}
+
+proto::StartQuery DescribeRemoteQuery(duckdb::ClientContext& context, const RemoteFragment& fragment,
+                                      duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads) {
     plan.ResolveOperatorTypes();
     auto& catalog = RemoteCatalog::Get(context, fragment.catalog_name);
     proto::StartQuery start;
@@ -61,24 +78,14 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
         std::chrono::steady_clock::now() - ConnectionState::Get(context)->GetStatementStartTime();
     start.set_statement_age_seconds(std::chrono::duration<double>(statement_age).count());
     start.set_local_consumer(fragment.local_reason);
-    auto is_interrupted = [&context, state = ConnectionState::Get(context)] {
+    return start;
+}
+
+std::function<bool()> MakeInterruptCheck(duckdb::ClientContext& context) {
+    return [&context, state = ConnectionState::Get(context)] {
         return context.interrupted || state->IsStatementAbandoned();
     };
-    return {catalog.GetSession(), std::move(start), std::move(used_uploads),
-            ConnectionState::Get(context)->GetReceiverThreads(), std::move(is_interrupted)};
 }
-
-/// A coordinator sees one call, so only the client can apply the limit to all the calls of a statement.
-void CountDownloadedBytes(duckdb::ClientContext& context, uint64_t byte_count, uint64_t max_bytes) {
-    if (ConnectionState::Get(context)->AddDownloadedBytes(byte_count) > max_bytes && max_bytes != 0) {
-        throw Error(ErrorCode::kDownloadLimitExceeded,
-                    "the statement's downloads together exceed max_download_bytes={}; EXPLAIN gives the reason for "
-                    "each; filter or aggregate them, or raise the limit",
-                    max_bytes);
-    }
-}
-
-}  // namespace
 
 void ThrowRawDownloadError(const RemoteFragment& fragment, const RawDownload& download) {
     throw Error(
@@ -97,7 +104,9 @@ RemoteResult::RemoteResult(duckdb::ClientContext& context, const RemoteFragment&
       plan_(plan),
       uploads_(uploads),
       limited_download_(FindLimitedDownload(context, fragment, plan)),
-      query_(PrepareQuery(context, fragment, plan, uploads)) {
+      query_(RemoteCatalog::Get(context, fragment.catalog_name).GetSession(),
+             DescribeRemoteQuery(context, fragment, plan, uploads), SelectUsedUploads(plan, uploads),
+             ConnectionState::Get(context)->GetReceiverThreads(), MakeInterruptCheck(context)) {
     chunk_.Initialize(context, plan.types);
     CatalogTraffic::Get(context)->MoveCounts(catalog_statistics_);
 }

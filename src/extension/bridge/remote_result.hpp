@@ -14,6 +14,13 @@ namespace splitplan {
 /// The limit of raw rows while splitplan_max_download_bytes is 0.
 inline constexpr uint64_t kMaxRawDownloadBytes = 1 << 20;
 
+/// These return the arguments of a RemoteQuery. The parameters are those of RemoteResult.
+proto::StartQuery DescribeRemoteQuery(duckdb::ClientContext& context, const RemoteFragment& fragment,
+                                      duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads);
+std::map<uint32_t, SharedUpload> SelectUsedUploads(duckdb::LogicalOperator& plan,
+                                                   const std::vector<SharedUpload>& uploads);
+std::function<bool()> MakeInterruptCheck(duckdb::ClientContext& context);
+
 [[noreturn]] void ThrowRawDownloadError(const RemoteFragment& fragment, const RawDownload& download);
 
 /// Runs a plan on the snapshot of the client's transaction. Nothing is sent before the first ReadChunk, and destruction

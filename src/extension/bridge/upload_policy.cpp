@@ -19,7 +19,7 @@ void RejectUploadedValues(const RemoteFragment& fragment) {
     std::vector<std::string> names;
     for (const auto& columns : fragment.uploads) {
         for (const auto& column : columns) {
-            if (column.exposure == ColumnExposure::kComputed) {
+            if (column.exposure == ColumnExposure::kComputed || column.is_stored) {
                 names.push_back(column.name);
             }
         }

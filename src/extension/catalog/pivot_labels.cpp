@@ -89,6 +89,9 @@ duckdb::LogicalType ComputeEnumType(duckdb::ClientContext& context, const duckdb
     duckdb::ClientData::Get(*connection.context).temporary_objects = duckdb::ClientData::Get(context).temporary_objects;
     connection.BeginTransaction();
     StatementPins::Get(*connection.context)->CopyPins(*StatementPins::Get(context));
+    for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
+        RemoteTransaction::Get(*connection.context, *catalog).ShareWrites(RemoteTransaction::Get(context, *catalog));
+    }
     const auto rows = RunNestedQuery(
         context, connection, duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(planner.plan->children[0])));
 

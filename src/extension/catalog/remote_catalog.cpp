@@ -60,6 +60,19 @@ TableEntries RemoteCatalog::ListCachedTables() const {
     return cached_tables_;
 }
 
+void RemoteCatalog::RemoveCachedTables(const TableNames& names) {
+    const std::scoped_lock lock(mutex_);
+    for (const std::string& name : names) {
+        cached_tables_.erase(name);
+    }
+}
+
+void RemoteCatalog::RefuseUnoptimizedWrite() {
+    throw Error(ErrorCode::kUnsupported,
+                "a warehouse cannot be written while the optimizer is disabled; run PRAGMA enable_optimizer and RESET "
+                "disabled_optimizers");
+}
+
 DescribedTables RemoteCatalog::DescribeTables(duckdb::ClientContext& context,
                                               const proto::DescribeDatabaseRequest& database, const TableNames& names,
                                               uint64_t prefetch_bytes) {
@@ -93,6 +106,9 @@ DescribedTables RemoteCatalog::DescribeTables(duckdb::ClientContext& context,
     }
     if (at_snapshot_id) {
         return {.tables = std::move(tables), .pin = response.at_pin()};
+    }
+    if (database.snapshot().has_layer()) {  // Other connections share the cache.
+        return {.tables = std::move(tables), .pin = response.pin()};
     }
     const std::scoped_lock lock(mutex_);
     if (prefetch_bytes == kPrefetchAllTables) {

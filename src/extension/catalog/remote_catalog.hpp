@@ -33,8 +33,10 @@ public:
     /// Returns nullptr if the table is not cached.
     [[nodiscard]] std::shared_ptr<RemoteTableEntry> FindCachedTable(const std::string& name) const;
     [[nodiscard]] TableEntries ListCachedTables() const;
+    void RemoveCachedTables(const TableNames& names);
     /// Reads the tables `names` from the cluster, and others up to `prefetch_bytes`. The cluster sends only the schemas
-    /// of `names` that differ from the cached ones. Updates the cache unless `database` has an at_snapshot_id.
+    /// of `names` that differ from the cached ones. Updates the cache unless `database` has an at_snapshot_id or
+    /// a layer.
     DescribedTables DescribeTables(duckdb::ClientContext& context, const proto::DescribeDatabaseRequest& database,
                                    const TableNames& names, uint64_t prefetch_bytes = 0);
 
@@ -59,12 +61,12 @@ public:
     duckdb::PhysicalOperator& PlanCreateTableAs(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,
                                                 duckdb::LogicalCreateTable& node,
                                                 duckdb::PhysicalOperator& plan) override {
-        RefuseWrite(*this, "CREATE TABLE");
+        RefuseUnoptimizedWrite();
     }
     duckdb::PhysicalOperator& PlanInsert(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,
                                          duckdb::LogicalInsert& node,
                                          duckdb::optional_ptr<duckdb::PhysicalOperator> plan) override {
-        RefuseWrite(*this, "INSERT");
+        RefuseUnoptimizedWrite();
     }
     duckdb::unique_ptr<duckdb::LogicalOperator> BindCreateIndex(
         duckdb::Binder& binder, duckdb::CreateStatement& statement, duckdb::TableCatalogEntry& table,
@@ -74,15 +76,17 @@ public:
     using Catalog::PlanDelete;
     duckdb::PhysicalOperator& PlanDelete(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,
                                          duckdb::LogicalDelete& node, duckdb::PhysicalOperator& plan) override {
-        RefuseWrite(*this, "DELETE");
+        RefuseUnoptimizedWrite();
     }
     using Catalog::PlanUpdate;
     duckdb::PhysicalOperator& PlanUpdate(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,
                                          duckdb::LogicalUpdate& node, duckdb::PhysicalOperator& plan) override {
-        RefuseWrite(*this, "UPDATE");
+        RefuseUnoptimizedWrite();
     }
 
 private:
+    /// The optimizer extension replaces every operator that writes rows.
+    [[noreturn]] static void RefuseUnoptimizedWrite();
     void DropSchema(duckdb::ClientContext& context, duckdb::DropInfo& info) override {
         RefuseWrite(*this, "DROP SCHEMA");
     }

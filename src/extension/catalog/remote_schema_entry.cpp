@@ -1,11 +1,18 @@
 #include "extension/catalog/remote_schema_entry.hpp"
 
+#include <duckdb/main/database_manager.hpp>
 #include <duckdb/parser/parsed_data/create_schema_info.hpp>
+#include <duckdb/parser/parser.hpp>
+#include <duckdb/parser/statement/alter_statement.hpp>
+#include <duckdb/parser/statement/drop_statement.hpp>
+#include <duckdb/planner/parsed_data/bound_create_table_info.hpp>
 #include <duckdb/planner/tableref/bound_at_clause.hpp>
 
 #include "base/error.hpp"
 #include "extension/catalog/binder_errors.hpp"
 #include "extension/catalog/remote_transaction.hpp"
+#include "extension/write/definition_statements.hpp"
+#include "extension/write/transaction_writes.hpp"
 
 namespace splitplan {
 namespace {
@@ -31,6 +38,31 @@ std::optional<uint64_t> ResolveAtClause(duckdb::ClientContext& context, RemoteTr
                     clause->Unit(), clause->GetValue().ToString());
     }
     return value.GetValue<uint64_t>();
+}
+
+/// `splitplan sql` finds the warehouse's tables without a prefix, but creates tables in memory. So the usual pair of
+/// DROP TABLE IF EXISTS and CREATE TABLE would replace a shared table with a local one.
+void RequireNamedWarehouse(duckdb::ClientContext& context, const duckdb::Catalog& catalog,
+                           const std::string& table_name) {
+    if (duckdb::StringUtil::CIEquals(duckdb::DatabaseManager::GetDefaultDatabase(context), catalog.GetName())) {
+        return;
+    }
+    duckdb::Parser parser(context.GetParserOptions());
+    parser.ParseQuery(context.GetCurrentQuery());
+    const auto omits_warehouse = [&](const auto& info) {
+        return duckdb::StringUtil::CIEquals(info.name, table_name) && info.catalog.empty() &&
+               !duckdb::StringUtil::CIEquals(info.schema, catalog.GetName());
+    };
+    for (const auto& statement : parser.statements) {
+        const auto* drop = dynamic_cast<duckdb::DropStatement*>(statement.get());
+        const auto* alter = dynamic_cast<duckdb::AlterStatement*>(statement.get());
+        if ((drop != nullptr && omits_warehouse(*drop->info)) || (alter != nullptr && omits_warehouse(*alter->info))) {
+            throw Error(
+                ErrorCode::kUnsupported,
+                "DROP and ALTER change a remote table only if they name its warehouse; write {0}.{1}, or run USE {0}",
+                catalog.GetName(), table_name);
+        }
+    }
 }
 
 class RemoteSchemaEntry final : public duckdb::SchemaCatalogEntry {
@@ -83,7 +115,8 @@ public:
         RefuseWrite(catalog, "CREATE MACRO");
     }
     OptionalEntry CreateTable(CatalogTransaction transaction, duckdb::BoundCreateTableInfo& info) override {
-        RefuseWrite(catalog, "CREATE TABLE");
+        RunDefinition(transaction.GetContext(), catalog, DescribeCreation(info.Base(), /*has_query=*/false));
+        return nullptr;
     }
     OptionalEntry CreateView(CatalogTransaction transaction, duckdb::CreateViewInfo& info) override {
         RefuseWrite(catalog, "CREATE VIEW");
@@ -111,8 +144,14 @@ public:
                               duckdb::TableCatalogEntry& table) override {
         RefuseWrite(catalog, "CREATE INDEX");
     }
-    void DropEntry(duckdb::ClientContext& context, duckdb::DropInfo& info) override { RefuseWrite(catalog, "DROP"); }
-    void Alter(CatalogTransaction transaction, duckdb::AlterInfo& info) override { RefuseWrite(catalog, "ALTER"); }
+    void DropEntry(duckdb::ClientContext& context, duckdb::DropInfo& info) override {
+        RequireNamedWarehouse(context, catalog, info.name);
+        RunDefinition(context, catalog, DescribeDrop(info));
+    }
+    void Alter(CatalogTransaction transaction, duckdb::AlterInfo& info) override {
+        RequireNamedWarehouse(transaction.GetContext(), catalog, info.name);
+        RunDefinition(transaction.GetContext(), catalog, DescribeAlteration(transaction.GetContext(), info));
+    }
 };
 
 }  // namespace

@@ -51,17 +51,14 @@ duckdb::TableStorageInfo RemoteTableEntry::GetStorageInfo(duckdb::ClientContext&
 }
 
 duckdb::virtual_column_map_t RemoteTableEntry::GetVirtualColumns() const {
-    return {{duckdb::COLUMN_IDENTIFIER_EMPTY, duckdb::TableColumn("", duckdb::LogicalType::BOOLEAN)}};
-}
-
-duckdb::vector<duckdb::column_t> RemoteTableEntry::GetRowIdColumns() const {
-    RefuseWrite(catalog, "UPDATE, DELETE or MERGE");
+    return {{duckdb::COLUMN_IDENTIFIER_EMPTY, duckdb::TableColumn("", duckdb::LogicalType::BOOLEAN)},
+            {kRowIdColumnIndex, duckdb::TableColumn("", duckdb::LogicalType::BIGINT)}};
 }
 
 void RefuseWrite(const duckdb::Catalog& catalog, std::string_view statement) {
     throw Error(ErrorCode::kUnsupported,
-                "{} cannot modify the warehouse {}, which is read-only in SQL; write to it with `splitplan load`, or "
-                "name a local database such as memory or temp",
+                "{} is not available in the warehouse {}, which holds only tables; name a local database such as "
+                "memory or temp",
                 statement, catalog.GetName());
 }
 

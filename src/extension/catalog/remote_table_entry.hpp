@@ -29,9 +29,12 @@ public:
     duckdb::TableFunction GetScanFunction(duckdb::ClientContext& context,
                                           duckdb::unique_ptr<duckdb::FunctionData>& bind_data) override;
     duckdb::TableStorageInfo GetStorageInfo(duckdb::ClientContext& context) override;
-    /// The empty column is what count(*) reads. There is no rowid.
+    /// The empty column is what count(*) reads. No statement can name the row id.
     [[nodiscard]] duckdb::virtual_column_map_t GetVirtualColumns() const override;
-    [[nodiscard]] duckdb::vector<duckdb::column_t> GetRowIdColumns() const override;
+    [[nodiscard]] duckdb::vector<duckdb::column_t> GetRowIdColumns() const override { return {kRowIdColumnIndex}; }
+    /// BindRemoteWrite adds the columns that an update needs.
+    void BindUpdateConstraints(duckdb::Binder& binder, duckdb::LogicalGet& get, duckdb::LogicalProjection& projection,
+                               duckdb::LogicalUpdate& update, duckdb::ClientContext& context) override {}
 
 private:
     RemoteTable table_;
@@ -44,7 +47,7 @@ using TableNames = std::vector<std::string>;
 /// The GetSchemaChecksum of some tables, by name.
 using SchemaChecksums = duckdb::case_insensitive_tree_t<uint64_t>;
 
-/// Throws UNSUPPORTED for the SQL `statement`, which would modify the warehouse `catalog`.
+/// Throws UNSUPPORTED for the SQL `statement`, which would add an object that the warehouse `catalog` cannot hold.
 [[noreturn]] void RefuseWrite(const duckdb::Catalog& catalog, std::string_view statement);
 
 }  // namespace splitplan

@@ -6,6 +6,7 @@
 #include "extension/connection_state.hpp"
 #include "extension/equal_parameters.hpp"
 #include "extension/settings.hpp"
+#include "extension/write/transaction_writes.hpp"
 #include "plan/plan_leaves.hpp"
 
 namespace splitplan {
@@ -24,8 +25,12 @@ public:
     }
 
     duckdb::ErrorData CommitTransaction(duckdb::ClientContext& context, duckdb::Transaction& transaction) override {
-        ExtractTransaction(transaction).reset();
-        return {};
+        try {
+            ExtractTransaction(transaction)->CommitWrites(context);
+            return {};
+        } catch (const std::exception& exception) {
+            return duckdb::ErrorData(exception);
+        }
     }
 
     void RollbackTransaction(duckdb::Transaction& transaction) override { ExtractTransaction(transaction).reset(); }
@@ -184,7 +189,8 @@ SchemaChecksums RemoteTransaction::GetBoundSchemas() {
     return bound_schemas_;
 }
 
-bool RemoteTransaction::MatchesSchemas(duckdb::ClientContext& context, const SchemaChecksums& schemas, bool needs_pin) {
+bool RemoteTransaction::MatchesSchemas(duckdb::ClientContext& context, const SchemaChecksums& schemas, bool needs_pin,
+                                       bool skips_cache) {
     const std::scoped_lock lock(mutex_);
     for (const auto& [name, checksum] : schemas) {
         used_table_names_.insert(name);
@@ -194,7 +200,8 @@ bool RemoteTransaction::MatchesSchemas(duckdb::ClientContext& context, const Sch
     }
     PinMultipleStatements(context);
     return std::ranges::all_of(schemas, [&](const auto& schema) {
-        const auto table = pin_ ? FindCurrentTable(context, schema.first) : catalog_.FindCachedTable(schema.first);
+        const auto table =
+            pin_ || skips_cache ? FindCurrentTable(context, schema.first) : catalog_.FindCachedTable(schema.first);
         return table && table->GetSchemaChecksum() == schema.second;
     });
 }
@@ -212,14 +219,19 @@ void RemoteTransaction::RetainPin(duckdb::ClientContext& context) {
     if (!pin_) {
         pin_ = StatementPins::Get(context)->RetainPin(context, catalog_,
                                                       {used_table_names_.begin(), used_table_names_.end()});
-        current_tables_ = pin_->tables;
+        current_tables_ = writes_ ? TableEntries() : pin_->tables;
         has_all_tables_ = false;
     }
 }
 
 proto::SnapshotReference RemoteTransaction::PinSnapshot(duckdb::ClientContext& context) {
     RetainPin(context);
-    return GetSnapshotSelector(context).pin().snapshot();
+    const proto::SnapshotSelector selector = GetSnapshotSelector(context);
+    proto::SnapshotReference snapshot = selector.pin().snapshot();
+    if (selector.has_layer()) {
+        snapshot.set_manifest_key(selector.layer().manifest_key());
+    }
+    return snapshot;
 }
 
 void RemoteTransaction::ReleasePinsOnInterrupt(duckdb::ClientContext& context) {
@@ -256,7 +268,34 @@ proto::SnapshotSelector RemoteTransaction::GetSnapshotSelector(duckdb::ClientCon
     if (pin_) {
         *selector.mutable_pin() = pin_->lease.GetPin();
     }
+    if (writes_) {
+        writes_->SelectLayer(selector);
+    }
     return selector;
+}
+
+TransactionWrites& RemoteTransaction::GetWrites(duckdb::ClientContext& context) {
+    const std::scoped_lock lock(mutex_);
+    if (!writes_) {
+        writes_ = std::make_shared<TransactionWrites>(context, catalog_);
+    }
+    return *writes_;
+}
+
+void RemoteTransaction::RemoveTables(const TableNames& names) {
+    const std::scoped_lock lock(mutex_);
+    has_all_tables_ = false;
+    for (const std::string& name : names) {
+        current_tables_.erase(name);
+        unverified_tables_.erase(name);
+        bound_schemas_.erase(name);
+    }
+}
+
+void RemoteTransaction::CommitWrites(duckdb::ClientContext& context) {
+    if (writes_) {
+        writes_->Commit(context);
+    }
 }
 
 void RemoteTransaction::PinMultipleStatements(duckdb::ClientContext& context) {

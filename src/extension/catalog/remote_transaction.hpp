@@ -13,6 +13,8 @@
 
 namespace splitplan {
 
+class TransactionWrites;
+
 /// A BEGIN block or a PIVOT pins the head when it first uses the warehouse, and binds to that snapshot's schemas. Any
 /// other statement binds to cached schemas, and its Execute call both pins the head and checks them. Only ScanTables
 /// reads the schema of a table that no statement names. Thread-safe.
@@ -38,13 +40,16 @@ public:
     /// Returns the schemas to which FindTable has bound tables without an AT clause.
     SchemaChecksums GetBoundSchemas();
     /// Returns true if a statement would now be bound to `schemas`. With `needs_pin`, it calls RetainPin first.
-    bool MatchesSchemas(duckdb::ClientContext& context, const SchemaChecksums& schemas, bool needs_pin);
+    /// Without a pin or `skips_cache`, it trusts cached schemas.
+    bool MatchesSchemas(duckdb::ClientContext& context, const SchemaChecksums& schemas, bool needs_pin,
+                        bool skips_cache);
     /// Returns false if FindTable has, since the last call, used cached schemas that differ from the current ones.
     bool VerifyCachedSchema(duckdb::ClientContext& context);
 
     /// Pins the head until the transaction ends, unless the transaction already has a pin.
     void RetainPin(duckdb::ClientContext& context);
-    /// Calls RetainPin, and returns the pinned snapshot.
+    /// Calls RetainPin, and returns the pinned snapshot, with the manifest_key of the transaction's layer if it has
+    /// one.
     proto::SnapshotReference PinSnapshot(duckdb::ClientContext& context);
     /// Releases the present pins when the running statement is interrupted, unless a BEGIN block holds them. DuckDB
     /// ends such a statement only at the next call on the connection.
@@ -52,6 +57,14 @@ public:
     /// Makes RetainPin ask StatementPins again. No bound plan may exist, because it could read another snapshot.
     void ForgetPin();
     proto::SnapshotSelector GetSnapshotSelector(duckdb::ClientContext& context);
+
+    /// Obtains a writer lease in the first call.
+    TransactionWrites& GetWrites(duckdb::ClientContext& context);
+    /// Makes later statements read the tables `names` again, which the transaction has changed.
+    void RemoveTables(const TableNames& names);
+    /// Makes this transaction, which must only read and is rolled back, read the writes of `source`.
+    void ShareWrites(const RemoteTransaction& source) { writes_ = source.writes_; }
+    void CommitWrites(duckdb::ClientContext& context);
 
 private:
     /// Keeps `snapshot_id` from garbage collection until the transaction ends, and returns its tables, which include
@@ -76,6 +89,7 @@ private:
     std::set<std::shared_ptr<RemoteTableEntry>> returned_entries_;  ///< A bound statement can refer to them.
     std::map<uint64_t, TableEntries> tables_by_snapshot_id_;
     std::map<int64_t, uint64_t> snapshot_ids_by_time_;
+    std::shared_ptr<TransactionWrites> writes_;
 };
 
 duckdb::unique_ptr<duckdb::TransactionManager> MakeRemoteTransactionManager(duckdb::AttachedDatabase& database);

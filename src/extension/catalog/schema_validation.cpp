@@ -180,11 +180,12 @@ bool HasUncheckedSchemas(duckdb::ClientContext& context, duckdb::PreparedStateme
         }
         return schemas == nullptr || !schemas->by_catalog_name.contains(database.first) ||
                !RemoteTransaction::Get(context, *catalog)
-                    .MatchesSchemas(context, schemas->by_catalog_name.at(database.first),
-                                    schemas->has_unscanned_tables);
+                    .MatchesSchemas(context, schemas->by_catalog_name.at(database.first), schemas->has_unscanned_tables,
+                                    schemas->has_write);
     };
     return ContainsOperator(plan, HoldsCatalogEntry) ||
-           std::ranges::any_of(statement.properties.read_databases, is_unchecked);
+           std::ranges::any_of(statement.properties.read_databases, is_unchecked) ||
+           std::ranges::any_of(statement.properties.modified_databases, is_unchecked);
 }
 
 bool TryRebindScans(duckdb::ClientContext& context, const RemoteFragment& fragment,

@@ -312,6 +312,7 @@ void RemoteQuery::ReceiveResponse(const std::shared_ptr<grpc::Channel>& channel,
     }
     if (response.has_summary()) {
         result_row_count_ = response.summary().row_count();
+        write_result_ = response.summary().write_result();
         statistics_.execution = response.summary().statistics();
         statistics_.execution.set_retry_count(statistics_.execution.retry_count() + sent_plan_count_ - 1);
         statistics_.view_decisions.assign(response.summary().view_decisions().begin(),

@@ -45,6 +45,8 @@ public:
     [[nodiscard]] uint64_t GetMaxDownloadBytes() const { return chunk_.max_download_bytes(); }
     /// Throws INVALID_BATCH unless the complete result has `row_count` rows.
     void CheckRowCount(uint64_t row_count) const;
+    /// Returns QuerySummary.write_result, once the result is complete.
+    [[nodiscard]] const std::string& GetWriteResult() const { return write_result_; }
     /// Replaces the plan of a query that failed before its first batch. The next ReadBatch starts it again.
     void ReplacePlan(std::string plan) { start_.set_plan(std::move(plan)); }
     /// Ends the receiving that PollBatch started, if any.
@@ -101,6 +103,7 @@ private:
     std::string chunk_prefix_;  ///< The received fragments of the next chunk.
     int next_batch_index_ = 0;
     std::optional<uint64_t> result_row_count_;  ///< Set by the summary.
+    std::string write_result_;
     QueryStatistics statistics_;
 };
 

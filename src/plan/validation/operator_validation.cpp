@@ -6,6 +6,7 @@
 #include <map>
 
 #include "plan/plan_leaves.hpp"
+#include "plan/row_changes.hpp"
 #include "plan/validation/expression_validation.hpp"
 #include "plan/validation/plan_requirement.hpp"
 
@@ -159,6 +160,8 @@ void ValidateScanColumns(const LogicalRemoteScan& scan) {
         const auto column =
             std::ranges::find(scan.table.columns(), scan.column_ids[index], &proto::ColumnSchema::column_id);
         RequirePlan(scan.column_ids[index] == LogicalRemoteScan::kPlaceholderColumnId ||
+                        (scan.column_ids[index] == kRowIdColumnId &&
+                         scan.column_types[index].id() == duckdb::LogicalTypeId::BIGINT) ||
                         (column != scan.table.columns().end() && column->type() == scan.column_types[index].ToString()),
                     "a column of a remote scan differs from the table's schema");
     }

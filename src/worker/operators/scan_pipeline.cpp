@@ -10,7 +10,9 @@
 
 #include "base/error.hpp"
 #include "plan/determinism.hpp"
+#include "plan/row_changes.hpp"
 #include "worker/operators/expression_cache.hpp"
+#include "worker/operators/row_ids.hpp"
 #include "worker/task_profiler.hpp"
 
 namespace splitplan {
@@ -84,7 +86,8 @@ ScanPipeline::ScanPipeline(duckdb::ClientContext& context, ScanTask& task, const
       batch_(context, task.options.use_vector_arithmetic),
       selector_(batch_, cursor_, task) {
     for (size_t index = 0; index < scan.bindings.size(); ++index) {
-        if (scan.column_ids[index] != LogicalRemoteScan::kPlaceholderColumnId) {
+        if (scan.column_ids[index] != LogicalRemoteScan::kPlaceholderColumnId &&
+            scan.column_ids[index] != kRowIdColumnId) {
             const size_t column_index = cursor_.AddColumn(scan.column_ids[index], scan.column_types[index]);
             scanned_column_ids_.push_back(scan.column_ids[index]);
             BindColumn(scan.bindings[index],
@@ -96,6 +99,11 @@ ScanPipeline::ScanPipeline(duckdb::ClientContext& context, ScanTask& task, const
         if (scan.column_ids[index] == LogicalRemoteScan::kPlaceholderColumnId) {
             BindColumn(scan.bindings[index],
                        AddExpression(duckdb::BoundConstantExpression(duckdb::Value(scan.column_types[index]))));
+        } else if (scan.column_ids[index] == kRowIdColumnId) {
+            const Slot slot = batch_.AddStoredColumn(scan.column_types[index], RowSelector::kRowGroupSource,
+                                                     [this] { return EncodeRowIds(cursor_.GetRowGroup()); });
+            BindColumn(scan.bindings[index], slot);
+            cache_resets_.emplace_back([this, slot] { batch_.ReleaseStorage(slot); });
         }
     }
     scan_profile_ = ProfileLastStep();

@@ -11,18 +11,8 @@
 namespace splitplan {
 namespace {
 
-/// Tree nodes and tasks hold a vector inline, so it must stay small: about 50 kB. See journal/deletion-vectors.md.
-constexpr int64_t kMaxDeletedRangeCount = 16'384;
 /// Amortizes the planning of a query, and bounds the memory for its matches.
 constexpr uint64_t kRowsPerQuery = 4 << 20;
-
-bool HasTooManyRanges(const proto::Segment& segment) {
-    int64_t range_count = 0;
-    for (const proto::RowBitmap& bitmap : segment.deletion_vector().row_groups()) {
-        range_count += bitmap.run_lengths_size() / 2;
-    }
-    return range_count > kMaxDeletedRangeCount;
-}
 
 /// A DuckDB instance that can read only segments.
 struct SegmentSession {
@@ -36,13 +26,6 @@ struct SegmentSession {
 };
 
 using Matches = std::vector<std::vector<DeletedRange>>;  ///< By segment.
-
-void AppendRow(uint64_t row_index, std::vector<DeletedRange>& ranges) {
-    if (ranges.empty() || ranges.back().end != row_index) {
-        ranges.push_back({.begin = row_index});
-    }
-    ranges.back().end = row_index + 1;
-}
 
 std::string FormatKey(const std::vector<std::string>& names) {
     return names.size() == 1 ? names.front() : std::format("row({})", JoinSqlList(names));
@@ -69,8 +52,8 @@ Matches RunMatchQuery(IngestSession& session, const std::string& query, size_t s
     const auto result = connection.SendQuery(query);
     while (const auto chunk = result->HasError() ? nullptr : result->Fetch()) {
         for (size_t index = 0; index < chunk->size(); ++index) {
-            AppendRow(duckdb::FlatVector::GetData<uint64_t>(chunk->data[1])[index],
-                      matches.at(duckdb::FlatVector::GetData<uint64_t>(chunk->data[0])[index]));
+            AppendDeletedRow(duckdb::FlatVector::GetData<uint64_t>(chunk->data[1])[index],
+                             matches.at(duckdb::FlatVector::GetData<uint64_t>(chunk->data[0])[index]));
         }
     }
     if (result->HasError()) {
@@ -93,6 +76,8 @@ public:
     proto::RewriteSegmentsResponse RunRequest() {
         if (request_.stores_content_files()) {
             StoreContentFiles();
+        } else if (request_.rewrites_live_rows()) {
+            std::ranges::for_each(segments_, std::bind_front(&RowDeletion::RewriteSegment, this));
         } else if (!request_.partial_segments().empty()) {
             CompletePartialRows();
         } else if (request_.key_segments().empty()) {
@@ -157,7 +142,7 @@ private:
             std::vector<DeletedRange> ranges;
             for (uint64_t row_index = 0; row_index < is_matched[index].size(); ++row_index) {
                 if (is_matched[index][row_index]) {
-                    AppendRow(row_index, ranges);
+                    AppendDeletedRow(row_index, ranges);
                 }
             }
             DeleteRanges(segments_[index], std::move(ranges));
@@ -264,10 +249,7 @@ private:
         const uint64_t previous_row_count = CountLiveRows(segment);
         *segment.mutable_deletion_vector() = ExtendDeletionVector(segment, std::move(ranges), request_.lease_id());
         response_.set_deleted_row_count(response_.deleted_row_count() + previous_row_count - CountLiveRows(segment));
-        const bool can_keep_file = request_.allows_deletion_vectors() && !HasTooManyRanges(segment);
-        // A rewrite of a file that is mostly deleted copies fewer rows than were deleted from it.
-        const bool is_mostly_deleted = CountLiveRows(segment) < segment.deletion_vector().row_count();
-        if (!can_keep_file || is_mostly_deleted) {
+        if (!request_.allows_deletion_vectors() || ShouldRewriteSegment(segment)) {
             RewriteSegment(segment);
         } else {
             (*response_.mutable_deletion_vectors())[segment.object_key()] = segment.deletion_vector();
@@ -315,7 +297,7 @@ private:
 
 bool IsDeletionRequest(const proto::RewriteSegmentsRequest& request) {
     return !request.delete_predicate().empty() || !request.key_segments().empty() || request.stores_content_files() ||
-           !request.partial_segments().empty();
+           !request.partial_segments().empty() || request.rewrites_live_rows();
 }
 
 proto::RewriteSegmentsResponse DeleteRows(ObjectStore& object_store, const proto::RewriteSegmentsRequest& request,

@@ -39,6 +39,16 @@ public:
     const proto::Segment& segment;
 };
 
+/// A balanced tree stays within the parser's limit on depth.
+std::string ConcatenateScans(std::span<const std::string> scans) {
+    if (scans.size() <= 1) {
+        return scans.empty() ? "" : scans.front();
+    }
+    const size_t middle = scans.size() / 2;
+    return std::format("({}) UNION ALL ({})", ConcatenateScans(scans.first(middle)),
+                       ConcatenateScans(scans.subspan(middle)));
+}
+
 }  // namespace
 
 /// The path of a file is its index after `prefix_`.
@@ -164,12 +174,17 @@ std::string SegmentSource::BuildScans(const proto::TableSchema& table, Segments 
                                       std::string_view extra_columns, std::string_view condition) {
     const size_t first_file_index = file_system_->AddFiles(segments);
     std::vector<std::string> scans;
-    // One scan reads consecutive files with the same columns.
+    // One scan reads consecutive files with the same columns. It takes their names and types from the first, which
+    // ALTER TABLE can have changed between two commits.
+    const auto can_share_scan = [&](const proto::Segment& first, const proto::Segment& other) {
+        return &first == &other || (std::ranges::equal(first.column_ids(), other.column_ids()) &&
+                                    (table.schema_version() <= 1 || other.segment_id() == 0));
+    };
     for (size_t begin = 0, end = 0; begin < segments.size(); begin = end) {
         const auto& column_ids = segments[begin].column_ids();
         std::vector<std::string> paths;
         bool has_deleted_rows = false;
-        for (; end < segments.size() && std::ranges::equal(segments[end].column_ids(), column_ids); ++end) {
+        for (; end < segments.size() && can_share_scan(segments[begin], segments[end]); ++end) {
             paths.push_back(QuoteSqlString(file_system_->GetPath(first_file_index + end)));
             has_deleted_rows |= segments[end].has_deletion_vector();
         }
@@ -192,7 +207,7 @@ std::string SegmentSource::BuildScans(const proto::TableSchema& table, Segments 
             "FROM read_parquet([{}], hive_partitioning = false) AS file({})) AS source WHERE {}",
             JoinSqlList(columns), extra_columns, begin, is_live, JoinSqlList(paths), JoinSqlList(aliases), condition));
     }
-    return JoinSqlList(scans, " UNION ALL ");
+    return ConcatenateScans(scans);
 }
 
 void SegmentSource::RethrowReadError() const {

@@ -188,7 +188,7 @@ struct ViewChangeTest : testing::TestWithParam<int> {
     }
 
     void CommitChange(const TableChange& change) {
-        auto [content, record] = BuildLayer(manifests, *snapshots.back(), change, 1, kStorageFormatVersion);
+        auto [content, record] = BuildLayer(manifests, *snapshots.back(), {&change, 1}, 1, kStorageFormatVersion);
         record.mutable_snapshot()->set_manifest_digest(
             manifests.WriteManifest(record.snapshot().manifest_key(), content));
         snapshots.push_back(std::make_shared<PinnedSnapshot>(manifests, record, nullptr));
