@@ -1,7 +1,5 @@
 #include "ingest/summary_rows.hpp"
 
-#include <ranges>
-
 #include "ingest/csv/totals_label.hpp"
 
 namespace splitplan {
@@ -9,7 +7,6 @@ namespace {
 
 /// With fewer, sequences such as 1, 2, 3 would end in a sum.
 constexpr int kMinAddendCount = 3;
-constexpr size_t kMaxSparseLineCount = 4;
 
 [[noreturn]] void ThrowSummaryRow(const InputFile& file, const std::string& evidence) {
     throw Error(ErrorCode::kInvalidInput,
@@ -62,41 +59,23 @@ void RejectSumsInLastRow(IngestSession& session, const InputFile& file, const st
     }
 }
 
-/// Returns the lines that have fewer non-empty fields than all others, if they are a few and at most half of `lines`.
-std::vector<std::string_view> FindSparseLines(const std::vector<std::string_view>& lines) {
-    std::multimap<size_t, std::string_view> lines_by_field_count;
-    for (const auto line : lines | std::views::reverse) {
-        lines_by_field_count.emplace(SplitNonEmptyFields(line).size(), line);
-    }
-    const size_t usual_index = std::min(kMaxSparseLineCount, lines.size() / 2);
-    const auto usual_line = std::next(lines_by_field_count.begin(), static_cast<int64_t>(usual_index));
-    const auto sparse_lines =
-        std::ranges::subrange(lines_by_field_count.begin(), lines_by_field_count.lower_bound(usual_line->first)) |
-        std::views::values;
-    return {sparse_lines.begin(), sparse_lines.end()};
-}
-
 }  // namespace
 
 void RejectTrailingTotals(IngestSession& session, const InputFile& file, const CsvOptions& options) {
     std::string buffer;
-    const auto lines = ReadLastNumberLines(file.csv->file.source, buffer);
+    const auto lines = ReadLastNumberLines(file.csv->file.source, 0, buffer);
     if (lines.size() < 2) {
         return;
     }
     if (const auto label = FindLastTotalsLabel(lines); !label.empty()) {
         ThrowSummaryRow(file, std::format("the last row with a number has the label '{}'", label));
     }
-    for (const auto line : FindSparseLines(lines)) {
-        const auto label = FindTotalsLabel(line);
-        const auto has_label = [&](std::string_view other) { return other.find(label) != std::string_view::npos; };
-        // The tail of a small file includes its skipped rows.
-        if (!label.empty() && options.skipped_row_count == 0 && std::ranges::count_if(lines, has_label) == 1) {
-            ThrowSummaryRow(file, std::format("a row with a number and empty fields has the label '{}'", label));
-        }
-        if (line.data() == lines.back().data()) {
-            RejectSumsInLastRow(session, file, file.BuildReaderSql({file.path}), options);
-        }
+    // The tail of a small file includes its skipped rows.
+    if (const auto label = FindSparseTotalsLabel(lines); !label.empty() && options.skipped_row_count == 0) {
+        ThrowSummaryRow(file, std::format("a row with a number and empty fields has the label '{}'", label));
+    }
+    if (std::ranges::count(FindSparseLines(lines), lines.back().data(), &std::string_view::data) > 0) {
+        RejectSumsInLastRow(session, file, file.BuildReaderSql({file.path}), options);
     }
 }
 
@@ -119,6 +98,12 @@ void RejectTextOutliers(IngestSession& session, const InputFile& file, const std
             ThrowSummaryRow(file, std::format("value '{}' is the only text among the numbers or dates of column '{}'",
                                               outlier.ToString(), file.column_names[column_indexes[index]]));
         }
+    }
+    CsvNotation notation;
+    std::ranges::copy(file.csv->null_texts, std::back_inserter(notation.null_texts));
+    if (const auto label = column_indexes[0] == 0 ? FindSparseRowLabel(file.csv->file, notation) : std::nullopt) {
+        ThrowSummaryRow(file, std::format("line {} has the text '{}' below numbers or dates and lacks values",
+                                          label->line_number, label->text));
     }
 }
 

@@ -88,7 +88,15 @@ def test_decimal_commas_are_not_delimiters(read_text, header, delimiter):
         ["14. März 2026"],
         ["14 de marzo de 2026"],
         ["3/14/2026, 10:30:00 AM"],
+        ["14/Mar/26"],
+        ["14Mar26"],
+        ["2026年3月14日"],
         ["900", "1,20,000"],
+        ["1,5E+01"],
+        [",25"],
+        ["1200.50 EUR"],
+        ["CHF 95"],
+        ["R$ 95,75"],
     ],
     ids=lambda texts: texts[-1],
 )
@@ -101,7 +109,9 @@ def test_rare_spelling_is_not_read_as_text(cluster, read_text, tmp_path, texts):
     assert re.search(message, cluster.run_command("load", "due", tmp_path / "plan.csv", "--create", check=False).stderr)
 
 
-@pytest.mark.parametrize("text", ["3 Market 2026", "March 2026", "2026.1.0", "45/7/2026", "1 2 2026", "1,20,30"])
+@pytest.mark.parametrize(
+    "text", ["3 Market 2026", "March 2026", "2026.1.0", "45/7/2026", "1 2 2026", "1,20,30", "EUR1"]
+)
 def test_other_text_stays_text(read_text, text):
     assert read_text(format_rows([("id", "label"), (1, text)])) == [(1, text)]
 
@@ -155,3 +165,62 @@ def test_file_of_glob_without_headers_keeps_first_row(client, tmp_path, options,
     (tmp_path / "2.csv").write_text(format_rows(rows))
     result = client.execute(f"FROM read_csv('{tmp_path}/*.csv'{options})").fetchall()
     assert result == [("Porto", 5), ("Riga", 7), *rows]
+
+
+def test_invalid_utf16_names_the_file(client, cluster, tmp_path):
+    path = tmp_path / "plan.csv"
+    path.write_bytes("id,depot\n1,Lyon\n".encode("utf-16")[:-1])
+    message = f"file '{path}': the text is not valid utf-16"
+    with pytest.raises(duckdb.Error, match=re.escape(message)):
+        client.execute(f"FROM '{path}'")
+    assert f"INVALID_INPUT: {message}" in cluster.run_command("load", "plan", path, "--create", check=False).stderr
+
+
+@pytest.mark.parametrize("delimiter", [",", ";", "\t", ", "])
+def test_table_below_title_is_not_one_column(read_text, delimiter):
+    text = "Route plan\nroute,2025,2026\nA,5,6\nB,7,8\n".replace(",", delimiter)
+    with pytest.raises(duckdb.InvalidInputException, match=r"plan.csv', line 2: .*skip for a title"):
+        read_text(text)
+    assert read_text(text, ", skip = 1, header = true") == [("A", 5, 6), ("B", 7, 8)]
+
+
+def test_one_column_can_contain_commas(read_text):
+    assert read_text("address\nMain Street, 5\nHigh Street, 7\n") == [("Main Street, 5",), ("High Street, 7",)]
+
+
+@pytest.mark.parametrize(("row", "cause"), [(",EUR,kg", "looks like units"), ("id,rate,load", "line 3")])
+def test_second_header_row_does_not_hide_padded_title(read_text, row, cause):
+    with pytest.raises(duckdb.InvalidInputException, match=cause):
+        read_text(f"Route plan,,\nid,rate,load\n{row}\n" + "1,5,7\n" * 4)
+
+
+@pytest.mark.parametrize("row", ["Source: ERP,,", "# note,,", "Average,,20", "North,,20\n2,Graz,6"])
+@pytest.mark.parametrize("row_count", [3, 200_000])
+def test_padded_note_is_not_a_row(read_text, row, row_count):
+    text = "id,depot,rate\n" + "1,Lyon,5\n" * row_count + f",,\n{row}\n"
+    with pytest.raises(duckdb.InvalidInputException, match=rf"plan.csv', line {row_count + 3}: .*keep_summary_rows"):
+        read_text(text)
+    for options in (", keep_summary_rows = true", ", types = {'id': 'VARCHAR'}"):
+        assert read_text(text, options)[row_count + 1][0] == row.split(",")[0]
+
+
+def test_code_among_numbers_can_lack_an_optional_value(read_text):
+    assert read_text("id,note\n1,a\n2,\n3,c\nA4,\n") == [("1", "a"), ("2", None), ("3", "c"), ("A4", None)]
+
+
+@pytest.mark.parametrize("row", ["Total (EUR),,20", "Total,,20\nPrinted 2026-01-10,,", "Subtotal,,20\nR2,Graz,6"])
+def test_totals_below_text_keys_are_not_a_row(read_text, row):
+    with pytest.raises(duckdb.InvalidInputException, match=r"plan.csv'.*looks like totals.*keep_summary_rows"):
+        read_text("route,depot,rate\n" + "R1,Lyon,5\n" * 4 + f"{row}\n")
+
+
+def test_title_can_state_a_total(read_text):
+    assert read_text("Total,20\nroute,depot,rate\n" + "R1,Lyon,5\n" * 4) == [("R1", "Lyon", 5)] * 4
+
+
+@pytest.mark.parametrize("row", ["4 rows selected.,,", "# note,,\n2,Graz,6"])
+def test_load_refuses_padded_note(cluster, tmp_path, row):
+    path = tmp_path / "plan.csv"
+    path.write_text("id,depot,rate\n" + "1,Lyon,5\n" * 4 + f"{row}\n")
+    error = cluster.run_command("load", "notes", path, "--create", check=False).stderr
+    assert re.search(r"plan.csv': line 6 .*--keep-summary-rows", error)

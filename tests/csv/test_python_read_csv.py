@@ -39,6 +39,7 @@ def test_ambiguous_dates_are_an_error(client, tmp_path):
         {"date_format": "%d.%m.%Y", "lineterminator": duckdb.CSVLineTerminator.LINE_FEED},
         {"dtype": {"it's": str, "due": "VARCHAR", "rate": duckdb.decimal_type(4, 2)}},
         {"names": ["a", "b", "c"], "all_varchar": True},
+        {"date_format": "%d.%m.%Y", "dtype": {}, "encoding": "utf8", "lineterminator": "LINE_FEED"},
     ],
 )
 def test_options_keep_their_meaning(client, plain_duckdb, tmp_path, options):
@@ -64,3 +65,11 @@ def test_connection_without_extension_is_unchanged(client, tmp_path):
     connection.execute("BEGIN; SELECT 42")
     assert str(connection.read_csv(tmp_path / "plan.csv").types) == expected_types
     assert connection.fetchall() == [(42,)]
+
+
+def test_file_is_readable_after_failed_statement(client, tmp_path):
+    path = tmp_path / "plan.csv"
+    path.write_text("rate\n5\n")
+    with pytest.raises(duckdb.InvalidInputException, match="failure"):
+        client.execute("SELECT error('failure') FROM range(5)").fetchall()
+    assert client.read_csv(path).fetchall() == [(5,)]

@@ -129,12 +129,28 @@ void RejectSummaryRow(const CsvTableFile& file, const DetectedLayout& detected) 
             path, detected.layout.data_line_number, kKeepSummaryRowsOption));
     }
     std::string buffer;
-    const auto lines = ReadLastNumberLines(file.csv.source, buffer);
+    const auto lines = ReadLastNumberLines(file.csv.source, detected.layout.data_offset, buffer);
     if (const std::string label = FindLastTotalsLabel(lines); !label.empty() && file.csv.profile.row_count > 2) {
         ThrowCsvError(std::format(
             "file '{}', line {}: the last row with a number has the label '{}', so it looks like totals; delete it, or "
             "pass {} = true to read_csv to read it as data",
             path, file.csv.profile.end_line_number - 1, label, kKeepSummaryRowsOption));
+    }
+    if (const std::string label = FindSparseTotalsLabel(lines); !label.empty() && file.csv.profile.row_count > 2) {
+        ThrowCsvError(
+            std::format("file '{}': a row with a number and empty fields has the label '{}', so it looks like totals; "
+                        "delete it, or "
+                        "pass {} = true to read_csv to read it as data",
+                        path, label, kKeepSummaryRowsOption));
+    }
+}
+
+void RejectNoteRow(const ProfiledCsv& csv, const CsvNotation& notation) {
+    if (const auto label = FindSparseRowLabel(csv, notation)) {
+        ThrowCsvError(std::format(
+            "file '{}', line {}: the row has the text '{}' below numbers or dates and lacks values, so it looks like a "
+            "note or totals; delete it, or pass {} = true to read_csv to read it as data",
+            csv.source.GetPath(), label->line_number, label->text, kKeepSummaryRowsOption));
     }
 }
 
@@ -151,6 +167,18 @@ void ProfileRowsAndComments(const duckdb::CSVReaderOptions& options, const CsvPr
         csv.layout.skips_comments = true;
         csv.profile = ProfileCsvFile(csv.source, csv.layout, profile_options);
     }
+}
+
+std::optional<duckdb::LogicalType> FindStatedType(const duckdb::CSVReaderOptions& options, const std::string& name,
+                                                  size_t column_index) {
+    if (!options.sql_types_per_column.empty()) {
+        const auto entry = options.sql_types_per_column.find(name);
+        column_index = entry == options.sql_types_per_column.end() ? SIZE_MAX : entry->second;
+    }
+    if (column_index < options.sql_type_list.size()) {
+        return options.sql_type_list[column_index];
+    }
+    return options.all_varchar ? std::optional(duckdb::LogicalType(LogicalTypeId::VARCHAR)) : std::nullopt;
 }
 
 void ProfileTableFile(duckdb::ClientContext& context, const CsvCallOptions& options, CsvProfileOptions profile_options,
@@ -185,6 +213,9 @@ void ProfileTableFile(duckdb::ClientContext& context, const CsvCallOptions& opti
         }
         if (!options.keeps_summary_rows && !options.reader.all_varchar && !options.reader.columns_set) {
             RejectSummaryRow(file, detected);
+            if (!FindStatedType(options.reader, file.names.empty() ? "" : file.names[0], 0)) {
+                RejectNoteRow(csv, profile_options.notation);
+            }
         }
         return;
     }
@@ -216,18 +247,6 @@ void CollectNames(const CsvCallOptions& options, CsvTable& table) {
         !error.error_message.empty()) {
         throw duckdb::BinderException(error.error_message);
     }
-}
-
-std::optional<duckdb::LogicalType> FindStatedType(const duckdb::CSVReaderOptions& options, const std::string& name,
-                                                  size_t column_index) {
-    if (!options.sql_types_per_column.empty()) {
-        const auto entry = options.sql_types_per_column.find(name);
-        column_index = entry == options.sql_types_per_column.end() ? SIZE_MAX : entry->second;
-    }
-    if (column_index < options.sql_type_list.size()) {
-        return options.sql_type_list[column_index];
-    }
-    return options.all_varchar ? std::optional(duckdb::LogicalType(LogicalTypeId::VARCHAR)) : std::nullopt;
 }
 
 void ChooseColumnTypes(const CsvCallOptions& options, CsvTable& table) {
@@ -359,6 +378,10 @@ std::vector<std::string> CsvTable::ListHints() const {
 
 duckdb::unique_ptr<CsvTable> TryReadCsvTable(duckdb::ClientContext& context, const duckdb::Value& paths,
                                              CsvCallOptions options) {
+    // A failed statement leaves `interrupted` set. DuckDB resets it for the next statement, but not to bind a relation.
+    if (context.transaction.GetActiveQuery() == duckdb::MAXIMUM_QUERY_ID) {
+        context.interrupted = false;
+    }
     options.reader.Verify(options.files);
     if (NeedsDuckDbScanner(options.reader)) {
         return nullptr;

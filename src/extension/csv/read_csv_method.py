@@ -59,7 +59,11 @@ def format_options(options: Mapping[str, Any]) -> list[str]:
             if value != 0:
                 raise duckdb.InvalidInputException(f"read_csv accepts only 0 as an integer header, not {value}")
             literals[sql_name] = "true"
-        else:
+        elif name == "encoding" and isinstance(value, str) and value.lower() == "utf8":
+            literals[sql_name] = "'utf-8'"
+        elif name == "lineterminator" and value in duckdb.CSVLineTerminator.__members__:
+            literals[sql_name] = format_literal(duckdb.CSVLineTerminator.__members__[value])
+        elif value not in ([], {}):  # An empty collection states nothing, and SQL rejects it.
             literals[sql_name] = format_literal(value)
     return [f'"{name}" = {literal}' for name, literal in literals.items()]
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
 
 #include <map>
 #include <ranges>
@@ -99,6 +100,21 @@ bool HasUnusedDelimiter(std::span<const HeadRow> rows) {
                    (ClassifyValue(field.text, {}, date_formats) & kNumberKinds) == 0;
         });
     });
+}
+
+/// Returns true if `rows` are lines of one field above rows that all have the same larger number of fields, among them
+/// numbers or dates. Single values such as `1,200`, `March 14, 2026` and `Main Street, 5` do not form a table.
+bool HasTableBelowTitle(std::span<const HeadRow> rows, const std::string& delimiter) {
+    const auto has_one_field = [](const HeadRow& row) { return row.fields.size() == 1; };
+    const std::span table(std::ranges::find_if_not(rows, has_one_field), rows.end());
+    const auto is_table_row = [&](const HeadRow& row) {
+        const std::string line =
+            absl::StrJoin(row.fields, delimiter, [](std::string* text, const auto& field) { *text += field.text; });
+        uint32_t date_formats = 0;
+        return row.fields.size() == table[0].fields.size() && ClassifyValue(line, {}, date_formats) == kOtherText;
+    };
+    return table.size() > 1 && std::ranges::all_of(table, is_table_row) &&
+           CollectHeaderEvidence(table, {}, {}).value_count > (table[0].fields[1].text.starts_with(' ') ? 1 : 0);
 }
 
 struct LayoutCandidate {
@@ -204,6 +220,18 @@ private:
                 rows[0].fields[0].text.empty());
     }
 
+    /// Omits repetitions of the first row, and a row of units below it. Their text hides the types of the columns.
+    [[nodiscard]] std::vector<HeadRow> RemoveExtraHeaderRows(std::span<const HeadRow> rows) const {
+        std::vector<HeadRow> table = {rows[0]};
+        std::ranges::copy_if(rows.subspan(1), std::back_inserter(table), [&](const HeadRow& row) {
+            return !std::ranges::equal(row.fields, rows[0].fields, {}, &HeadRow::Field::text, &HeadRow::Field::text);
+        });
+        if (StartsWithUnitRow(std::span(table).subspan(1))) {
+            table.erase(table.begin() + 1);
+        }
+        return table;
+    }
+
     /// A title has fewer fields than most rows, or is padded with delimiters, and a header follows it.
     [[nodiscard]] size_t CountTitleRows(std::span<const HeadRow> rows) const {
         std::map<size_t, size_t> row_counts;
@@ -225,7 +253,8 @@ private:
             if (index == 0 || index >= std::min(rows.size(), kMaxTitleRowCount) || field_count == 1) {
                 return std::optional<HeaderEvidence>();
             }
-            return std::optional(CollectHeaderEvidence(rows.subspan(index), options_, notation_));
+            const std::vector<HeadRow> table = RemoveExtraHeaderRows(rows.subspan(index));
+            return std::optional(CollectHeaderEvidence(table, options_, notation_));
         };
         // A padded title could be a row with NULLs, so the header must be evident.
         const size_t sparse_count = std::ranges::find_if_not(rows, is_sparse) - rows.begin();
@@ -337,6 +366,12 @@ std::vector<DetectedLayout> DetectCsvLayouts(CsvHead head, const CsvLayoutOption
                           candidate.column_count);
     };
     std::ranges::stable_sort(candidates, std::greater(), get_rank);
+    // With any other delimiter, each row of that table would be one text. With its own, ProfileCsvFile reports the row.
+    for (const LayoutCandidate& candidate : candidates) {
+        if (candidates.front().column_count == 1 && HasTableBelowTitle(candidate.rows, candidate.syntax.delimiter)) {
+            return {detector.CompleteLayout(candidate)};
+        }
+    }
     std::vector<DetectedLayout> layouts;
     for (const LayoutCandidate& candidate : candidates) {
         const LayoutCandidate& best = candidates.front();

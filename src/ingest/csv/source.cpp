@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/digest.hpp"
+#include "base/error.hpp"
 #include "ingest/compressed_input.hpp"
 #include "ingest/transcoding.hpp"
 
@@ -39,11 +40,16 @@ CsvSource::CsvSource(duckdb::FileSystem& file_system, std::string path, const Cs
         return;
     }
     spool_ = options.spool;
-    TranscodeText(prefix, *file, encoding, [this](std::string_view text) {
+    const auto append_text = [this](std::string_view text) {
         CheckInterrupt();
         byte_count_ += text.size();
         parts_.push_back({.text_end = byte_count_, .spool_end = spool_->AppendBytes(text) + text.size()});
-    });
+    };
+    try {
+        TranscodeText(prefix, *file, encoding, append_text);
+    } catch (const Error& error) {
+        throw Error(error.GetCode(), "file '{}': {}", path_, error.GetMessage());
+    }
 }
 
 std::string_view CsvSource::ReadText(uint64_t offset, uint64_t byte_count, std::string& buffer) const {

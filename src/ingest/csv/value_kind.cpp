@@ -77,6 +77,23 @@ bool ConsumeAnyPrefix(std::string_view& text, std::initializer_list<std::string_
     return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return absl::ConsumePrefix(&text, prefix); });
 }
 
+/// Removes a word such as EUR from the start or the end of `text`.
+std::string_view RemoveCurrencyCode(std::string_view text) {
+    constexpr std::array kCodes = {"USD"sv, "EUR"sv, "GBP"sv, "CHF"sv, "JPY"sv, "CNY"sv, "INR"sv, "CAD"sv, "AUD"sv,
+                                   "BRL"sv, "MXN"sv, "SEK"sv, "NOK"sv, "DKK"sv, "PLN"sv, "CZK"sv, "kr"sv,  "zł"sv};
+    for (const std::string_view code : kCodes) {
+        for (const std::string_view space : {" "sv, "\u00a0"sv}) {
+            if (std::string_view rest = text; absl::ConsumePrefix(&rest, code) && absl::ConsumePrefix(&rest, space)) {
+                return rest;
+            }
+            if (std::string_view rest = text; absl::ConsumeSuffix(&rest, code) && absl::ConsumeSuffix(&rest, space)) {
+                return rest;
+            }
+        }
+    }
+    return text;
+}
+
 /// Returns 0 unless `text` is a number that has separators or symbols.
 uint32_t ClassifyLocalizedNumber(std::string_view text) {
     constexpr std::string_view kFullWidthCharacters = "０１２３４５６７８９．－";
@@ -84,9 +101,16 @@ uint32_t ClassifyLocalizedNumber(std::string_view text) {
         text.find_first_not_of(kFullWidthCharacters) == std::string_view::npos) {
         return kDecoratedNumber;
     }
-    bool has_symbol = false;
+    // ,25 and 9,5E+01.
+    if (std::ranges::count(text, ',') == 1 &&
+        ClassifyPlainNumber(absl::StrReplaceAll(text, {{",", "."}})) == kFraction && !text.ends_with(',')) {
+        return kSeparatedNumber;
+    }
+    const std::string_view amount = RemoveCurrencyCode(text);
+    bool has_symbol = amount.size() < text.size();
+    text = amount;
     const auto consume_symbols = [&](std::initializer_list<std::string_view> symbols) {
-        while (ConsumeAnyPrefix(text, symbols) || ConsumeAnyPrefix(text, {"$", "€", "£", "¥", "₹"})) {
+        while (ConsumeAnyPrefix(text, symbols) || ConsumeAnyPrefix(text, {"$", "R$", "US$", "€", "£", "¥", "₹"})) {
             has_symbol = true;
             ConsumeAnyPrefix(text, {" ", "\u00a0"});
         }
@@ -238,9 +262,12 @@ bool HasDateShape(std::string_view text) {
     const std::string shape = GetDateShape(text);
     const bool has_time = text.find(':') != std::string_view::npos;
     const std::string_view date = has_time ? std::string_view(shape).substr(0, shape.find_last_of(" a")) : shape;
-    if (date == "99-a-99" || date == "9-a-99" || date == "99 a 99" || date == "9 a 99") {
+    if (EqualsAny(date, {"99-a-99", "9-a-99", "99 a 99", "9 a 99", "99/a/99", "9/a/99", "99a99"})) {
         const std::string month = absl::AsciiStrToLower(text.substr(date.find('a'), 3));
         return absl::StrContains(" jan feb mar apr may jun jul aug sep oct nov dec ", " " + month + " ");
+    }
+    if (date.starts_with("9999年9") && absl::StrContains(date, "9月9") && date.ends_with("9日")) {
+        return true;
     }
     const bool has_year = (date == "9999-99-99" && (text.starts_with("19") || text.starts_with("20"))) ||
                           ((date == "99/99/9999" || date == "99.99.9999" || date == "99-99-9999") &&
