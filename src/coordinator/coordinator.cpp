@@ -105,10 +105,11 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
                          .observe_segments = [&](uint64_t table_id, std::span<const proto::Segment> segments) {
                              environment.commit_prefetcher.PrefetchSegments(table_id, segments, SchedulerClock::now());
                          }});
-    const WorkerAccess workers{.directory = worker_directory,
-                               .queries = environment.resources,
-                               .cover_new_segments = CoverNewSegments,
-                               .correct_view_parts = CorrectViewParts};
+    WorkerAccess workers{
+        .directory = worker_directory, .queries = environment.resources, .cover_new_segments = CoverNewSegments};
+    if (!config.maintenance().discards_corrected_view_parts()) {
+        workers.correct_view_parts = CorrectViewParts;
+    }
     const auto write_service =
         CreateWriteService(config, tokens, database, *object_store, workers, committer,
                            std::bind_front(&CommitPrefetcher::WarmRewrittenSegments, &environment.commit_prefetcher));

@@ -156,7 +156,17 @@ public:
         record.set_bytes_downloaded(record.bytes_downloaded() + response_.ByteSizeLong());
         record.set_cpu_microseconds(record.cpu_microseconds() + cancelled_cpu_microseconds_);
         record.set_error_code(error_code);
-        environment_.history.AddRecord(std::move(record), std::move(redacted_plan_), principal_);
+        environment_.history.AddRecord(std::move(record), std::move(redacted_plan_), principal_,
+                                       has_recorded_start_ ? RecordKind::kEnd : RecordKind::kWholeQuery);
+    }
+
+    void RecordStartOfLongQuery() {
+        constexpr std::chrono::seconds kMinLongQueryAge{5};
+        if (SchedulerClock::now() >= timeout_.start_time + kMinLongQueryAge &&
+            !std::exchange(has_recorded_start_, true)) {
+            environment_.history.AddRecord(CreateQueryRecord(registration_.GetDescription(), {}, {}), redacted_plan_,
+                                           principal_, RecordKind::kStart);
+        }
     }
 
     void ReportProgress(const QueryProgress& progress) override try {
@@ -168,6 +178,7 @@ public:
             description.set_completed_task_count(progress.completed_task_count);
             description.set_cpu_microseconds(progress.cpu_microseconds);
         });
+        RecordStartOfLongQuery();
         SendProgress(progress);
     } catch (const Error&) {
         MeasureCancelledTasks(progress);
@@ -531,6 +542,7 @@ private:
     QueryRegistry::Registration registration_;
     proto::ExecuteResponse response_;  ///< The fields of the next message.
     std::unique_ptr<ResultStream> result_;
+    bool has_recorded_start_ = false;
     bool is_head_unconfirmed_ = false;
     bool has_created_pin_ = false;  ///< In RetainPin.
     bool is_withholding_view_result_ = false;

@@ -320,7 +320,10 @@ SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const 
         }
         // A task for each partition of a small commit would consist of its fixed cost.
         const bool is_small = total_row_count <= kMaxViewBuildRowCount && row_count <= kViewSegmentRowCount;
-        return (is_small || (layout.merges_rows && !periods)) && links.CanLinkParts(part_index - 1, part_index);
+        const bool has_small_output =
+            layout.row_fraction && *layout.row_fraction * static_cast<double>(row_count) <= kViewSegmentRowCount / 2.0;
+        return (is_small || has_small_output || (layout.merges_rows && !periods)) &&
+               links.CanLinkParts(part_index - 1, part_index);
     };
     for (size_t part_index = layout.parts.size(); const proto::Segment& segment : segments) {
         row_count += segment.row_count();

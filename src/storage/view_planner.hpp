@@ -36,11 +36,13 @@ struct ViewBuildLayout {
     bool merges_rows = false;
     PeriodFinder find_periods;  ///< Of a base segment.
     size_t thread_count = 1;
+    std::optional<double> row_fraction;  ///< The view's rows per base row, if it covers enough rows to tell.
     uint64_t max_linked_row_count = kMaxLinkedBaseRowCount;
 };
 
 /// Divides uncovered base segments, in which those of a partition are adjacent, into the inputs of new parts. If the
-/// view merges rows, a part covers a whole period if it can, so that each of its rows is written once.
+/// view merges rows, a part covers a whole period if it can, so that each of its rows is written once. It covers
+/// several if their view rows would not fill a segment.
 SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const ViewBuildLayout& layout);
 
 struct ViewLayout {

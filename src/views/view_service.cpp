@@ -116,8 +116,9 @@ grpc::Status ViewService::BuildView(grpc::ServerContext* context, const proto::B
         RequireViewGrant(principal, request->name(), table.schema().name());
         response->set_last_segment_id(request->has_last_segment_id() ? request->last_segment_id()
                                                                      : table.last_segment_id());
-        const ViewUpdateResult result = RunViewUpdate(committer_, RewriteClient(workers_, context),
-                                                      {&request->name(), 1}, response->last_segment_id());
+        const ViewUpdateResult result =
+            RunViewUpdate(committer_, RewriteClient(workers_, context),
+                          {.names = {request->name()}, .last_segment_id = response->last_segment_id()});
         if (result == ViewUpdateResult::kBusy) {
             std::this_thread::sleep_for(kCoverageCheckInterval);
         }

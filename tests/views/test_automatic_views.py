@@ -2,6 +2,9 @@
 
 import itertools
 import json
+import os
+import re
+import signal
 import time
 
 import pytest
@@ -30,10 +33,10 @@ QUIET_SECONDS = 4
 
 
 class Warehouse:
-    def __init__(self, start_cluster, directory, **settings):
+    def __init__(self, start_cluster, directory, *load_options, **settings):
         self.directory = directory
         self.cluster = start_cluster("--workers", 1, "--coordinators", 2, *self.make_options(settings))
-        self.cluster.load_query("sales", SALES_SQL, "--create", "--cluster-by", "store")
+        self.cluster.load_query("sales", SALES_SQL, "--create", "--cluster-by", "store", *load_options)
         self.reference = connect_plain_duckdb(threads=1)
         self.reference.execute(f"CREATE SCHEMA wh; CREATE TABLE wh.sales AS {SALES_SQL}; {PLAN_SQL}")
         self.connect_clients()
@@ -75,7 +78,7 @@ class Warehouse:
 
 @pytest.fixture
 def create_warehouse(start_cluster, tmp_path):
-    return lambda **settings: Warehouse(start_cluster, tmp_path, **settings)
+    return lambda *load_options, **settings: Warehouse(start_cluster, tmp_path, *load_options, **settings)
 
 
 def test_recurring_queries_come_to_read_views(create_warehouse):
@@ -95,6 +98,42 @@ def test_recurring_queries_come_to_read_views(create_warehouse):
     warehouse.restart_cluster(**SCALED_SETTINGS)
     counts = {view["name"]: view["query_count"] for view in warehouse.list_views()}
     assert all(counts[view["name"]] == view["query_count"] for view in used_views)
+
+
+def test_view_of_known_size_does_not_wait_for_samples_of_others(create_warehouse):
+    warehouse = create_warehouse(**SCALED_SETTINGS, budget_percent=0)
+    for _ in range(60):
+        for template in (TOTALS, LOST):
+            warehouse.run_query(template)
+    # The worker stops in the sample of the view for LOST.
+    warehouse.cluster.environment["SPLITPLAN_PAUSE_AT"] = "write.after_segment"
+    warehouse.restart_cluster(**SCALED_SETTINGS | {"min_recurrence_seconds": 0, "budget_percent": 5})
+    wait_until(lambda: not warehouse.cluster.is_process_runnable("worker-0"))
+    try:
+        (view,) = wait_until(warehouse.list_views)
+        assert "sum(amount)" in view["query"]
+    finally:
+        os.kill(warehouse.cluster.get_pid("worker-0"), signal.SIGCONT)
+    warehouse.repeat_until_answered_by_views(TOTALS, LOST)
+
+
+def test_build_is_urgent_only_for_the_rows_that_queries_read(create_warehouse):
+    warehouse = create_warehouse("--partition-by", "date_trunc('week', sold_at)", **SCALED_SETTINGS)
+    warehouse.repeat_until_answered_by_views(TOTALS.replace("2026-01-{day:02}", "2026-02-16"))
+    logs = "".join(path.read_text() for path in warehouse.cluster.data_directory.glob("logs/coordinator-*.log"))
+    urgent_row_counts = [int(count) for count in re.findall(r"urgent_row_count=(\d+)", logs)]
+    assert urgent_row_counts
+    assert all(ROW_COUNT / 10 < count < ROW_COUNT / 4 for count in urgent_row_counts)
+    wait_until(lambda: all(view["covered_row_count"] == ROW_COUNT for view in warehouse.list_views()))
+
+
+def test_new_table_does_not_inherit_the_totals_of_its_name(create_warehouse):
+    warehouse = create_warehouse(**SCALED_SETTINGS)
+    warehouse.repeat_until_answered_by_views(TOTALS)
+    warehouse.cluster.run_command("table", "drop", "sales")
+    warehouse.cluster.load_query("sales", SALES_SQL, "--create", "--cluster-by", "store")
+    time.sleep(QUIET_SECONDS)
+    assert warehouse.list_views() == []
 
 
 def test_one_view_answers_other_literals_and_groupings(create_warehouse):

@@ -5,7 +5,6 @@ import json
 import pytest
 
 from harness.cluster import connect_plain_duckdb, get_last_query, run_cluster
-from harness.cluster_faults import restart_with_environment
 from harness.configuration import TWO_WORKER_OPTIONS, write_settings
 from harness.results import assert_results_equal, fetch_result
 from harness.tables import generate_table_name
@@ -97,8 +96,7 @@ def test_rewritten_segment_leaves_the_others_covered(sales):
 
 
 def test_disabled_correction_discards_the_parts(start_cluster, tmp_path):
-    settings_path = write_settings(tmp_path, maintenance={"is_disabled": True})
+    settings_path = write_settings(tmp_path, maintenance={"is_disabled": True, "discards_corrected_view_parts": True})
     sales = Sales(start_cluster(*TWO_WORKER_OPTIONS, "--settings", settings_path))
-    restart_with_environment(sales.cluster, "coordinator-0", SPLITPLAN_DISABLE_VIEW_PART_CORRECTIONS="1")
     sales.delete_rows("id = 998")
     assert sales.check_answers() == set(QUERIES)

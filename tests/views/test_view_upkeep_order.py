@@ -40,3 +40,19 @@ def test_compaction_merges_uncovered_runs_without_discarding_parts(start_cluster
     wait_until(lambda: describe_table(cluster, "sales")["run_count"] < 10)
     (view,) = json.loads(cluster.run_command("materialized-view", "list").stdout)
     assert (view["covered_row_count"], view["table_row_count"]) == (1000, 15_000)
+
+
+def test_row_that_fails_leaves_only_its_segment_uncovered(start_cluster, tmp_path):
+    settings_path = write_settings(tmp_path, maintenance={"compaction_interval_seconds": 1})
+    cluster = start_small_cluster(start_cluster, "--settings", settings_path)
+    rows_sql = "SELECT {0} + i % 4 AS day, if(i = {1}, 2147483647, 1)::INTEGER AS amount FROM range(400) t(i)"
+    cluster.load_query("sales", rows_sql.format(0, -1), "--create", "--partition-by", "day")
+    create_view(cluster, "totals", "SELECT sum(amount + amount) FROM sales")
+
+    def count_uncovered_rows():
+        (view,) = json.loads(cluster.run_command("materialized-view", "list").stdout)
+        return view["table_row_count"] - view["covered_row_count"]
+
+    for first_day, overflowing_row in ((10, 7), (20, -1)):
+        cluster.load_query("sales", rows_sql.format(first_day, overflowing_row))
+        wait_until(lambda: count_uncovered_rows() == 100)

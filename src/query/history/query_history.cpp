@@ -60,7 +60,7 @@ QueryHistory::~QueryHistory() {
     }
 }
 
-void QueryHistory::AddRecord(proto::QueryRecord record, RedactedPlan plan, Principal principal) {
+void QueryHistory::AddRecord(proto::QueryRecord record, RedactedPlan plan, Principal principal, RecordKind kind) {
     for (proto::StageProfile& stage : *record.mutable_profile()->mutable_stages()) {
         for (proto::OperatorProfile& profile : *stage.mutable_operators()) {
             profile.clear_details();
@@ -74,7 +74,7 @@ void QueryHistory::AddRecord(proto::QueryRecord record, RedactedPlan plan, Princ
         pending_records_.pop_front();
     }
     pending_records_.push_back(
-        {.record = std::move(record), .plan = std::move(plan), .principal = std::move(principal)});
+        {.record = std::move(record), .plan = std::move(plan), .principal = std::move(principal), .kind = kind});
 }
 
 proto::QueryRecordList QueryHistory::ListRecentRecords() {
@@ -120,9 +120,11 @@ void QueryHistory::MovePendingRecords() {
             }
             *pending.record.add_scan_shapes() = std::move(shape);
         }
-        totals_.AddRecord(pending.record);
+        totals_.AddRecord(pending.record, pending.kind);
         has_unstored_totals_ |= !pending.record.scan_shapes().empty();
-        store_.AppendRecord(std::move(pending.record));
+        if (pending.kind != RecordKind::kStart) {
+            store_.AppendRecord(std::move(pending.record));
+        }
     }
     totals_.RemoveExcessEntries(absl::ToUnixMicros(absl::Now()));
 }

@@ -25,8 +25,10 @@ public:
     /// Stores the remaining records.
     ~QueryHistory();
 
-    /// Does not block. `plan` becomes `record.plan`, and the details of the profile's operators are removed.
-    void AddRecord(proto::QueryRecord record, RedactedPlan plan, Principal principal);
+    /// Does not block. `plan` becomes `record.plan`, and the details of the profile's operators are removed. A record
+    /// of RecordKind::kStart affects only the totals.
+    void AddRecord(proto::QueryRecord record, RedactedPlan plan, Principal principal,
+                   RecordKind kind = RecordKind::kWholeQuery);
     /// Returns this coordinator's records that a later ReadStoredRecords can miss.
     proto::QueryRecordList ListRecentRecords();
     [[nodiscard]] proto::QueryRecordList ReadStoredRecords() const { return store_.ReadRecords(); }
@@ -42,6 +44,7 @@ private:
         proto::QueryRecord record;
         RedactedPlan plan;
         Principal principal;
+        RecordKind kind = RecordKind::kWholeQuery;
     };
 
     /// The caller holds `store_mutex_`.

@@ -31,7 +31,7 @@ void DecayTotal(proto::ShapeTotal& total, int64_t time_microseconds) {
     }
 }
 
-void WorkloadAccumulator::AddRecord(const proto::QueryRecord& record) {
+void WorkloadAccumulator::AddRecord(const proto::QueryRecord& record, RecordKind kind) {
     const int64_t time = record.start_time_microseconds();
     std::set<uint64_t> view_ids;
     double selected_row_count = 0;
@@ -40,7 +40,7 @@ void WorkloadAccumulator::AddRecord(const proto::QueryRecord& record) {
         selected_row_count += CountSelectedRows(scan);
     }
     for (const uint64_t view_id : view_ids) {
-        AddUsage(view_id, /*query_count=*/1, time);
+        AddUsage(view_id, /*query_count=*/kind == RecordKind::kEnd ? 0 : 1, time);
     }
     // An expression that fails in a query would also fail in its view. A query that timed out still counts.
     if (record.error_code() == "QUERY_FAILED") {
@@ -53,20 +53,23 @@ void WorkloadAccumulator::AddRecord(const proto::QueryRecord& record) {
         proto::ShapeTotal total;
         total.set_first_time_microseconds(time);
         total.set_last_time_microseconds(time);
-        total.set_scan_count(1);
-        total.set_row_count(static_cast<double>(scan.row_count()));
-        total.set_selected_row_count(CountSelectedRows(scan));
-        total.mutable_unaligned_bound_counts()->Assign(scan.unaligned_bound_counts().begin(),
-                                                       scan.unaligned_bound_counts().end());
+        if (kind != RecordKind::kEnd) {
+            total.set_scan_count(1);
+            total.set_row_count(static_cast<double>(scan.row_count()));
+            total.set_max_row_count(scan.row_count());
+            total.set_selected_row_count(CountSelectedRows(scan));
+            total.mutable_unaligned_bound_counts()->Assign(scan.unaligned_bound_counts().begin(),
+                                                           scan.unaligned_bound_counts().end());
+        }
         // The measurement accounts for pruning, limits, statistics and cached results.
-        if (view_ids.empty()) {
+        if (view_ids.empty() && kind != RecordKind::kStart) {
             const double scanned_row_count = record.error_code().empty()
                                                  ? static_cast<double>(record.rows_scanned())
                                                  : static_cast<double>(record.cpu_microseconds()) *
                                                        kValuesPerCpuMicrosecond / std::max(1, scan.columns_size());
-            total.set_predicted_row_count(total.selected_row_count());
-            total.set_measured_row_count(
-                std::min(total.row_count(), scanned_row_count * total.selected_row_count() / selected_row_count));
+            total.set_predicted_row_count(CountSelectedRows(scan));
+            total.set_measured_row_count(std::min(static_cast<double>(scan.row_count()),
+                                                  scanned_row_count * CountSelectedRows(scan) / selected_row_count));
         }
         proto::ScanShape& shape = *total.mutable_shape() = scan;
         shape.clear_row_count();
@@ -105,6 +108,7 @@ void WorkloadAccumulator::AddShapeTotal(proto::ShapeTotal added) {
     total.set_last_time_microseconds(time);
     total.set_scan_count(total.scan_count() + added.scan_count());
     total.set_row_count(total.row_count() + added.row_count());
+    total.set_max_row_count(std::max(total.max_row_count(), added.max_row_count()));
     total.set_selected_row_count(total.selected_row_count() + added.selected_row_count());
     total.set_predicted_row_count(total.predicted_row_count() + added.predicted_row_count());
     total.set_measured_row_count(total.measured_row_count() + added.measured_row_count());

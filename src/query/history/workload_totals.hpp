@@ -17,11 +17,18 @@ inline constexpr std::chrono::microseconds kTotalsRetention = std::chrono::days(
 /// Decays the sums of `total` up to `time_microseconds`, without changing its times.
 void DecayTotal(proto::ShapeTotal& total, int64_t time_microseconds);
 
+/// A query that runs for long is recorded twice, because the views that would shorten it must not wait for its end.
+enum class RecordKind : uint8_t {
+    kWholeQuery,
+    kStart,  ///< Counts the scans.
+    kEnd,    ///< Follows kStart, and adds the measurement.
+};
+
 /// The result does not depend on the order of the additions. Not thread-safe.
 class WorkloadAccumulator {
 public:
     /// The literals in the scan shapes of `record` must be public.
-    void AddRecord(const proto::QueryRecord& record);
+    void AddRecord(const proto::QueryRecord& record, RecordKind kind = RecordKind::kWholeQuery);
     void AddTotals(const proto::WorkloadTotals& totals);
     void AddUsage(uint64_t view_id, uint64_t query_count, int64_t time_microseconds);
 

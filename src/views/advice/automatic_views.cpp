@@ -5,6 +5,7 @@
 
 #include "base/digest.hpp"
 #include "storage/view_change.hpp"
+#include "views/maintenance/view_backlog.hpp"
 #include "views/maintenance/view_tasks.hpp"
 #include "write/maintenance.hpp"
 
@@ -24,6 +25,10 @@ constexpr int kSupersededIdleFactor = 5;
 /// The statistics and samples of a table are renewed after this time, or once its rows have changed by the fraction.
 constexpr std::chrono::hours kAdvisorLifetime{24};
 constexpr double kMaxRowCountChange = 0.25;
+/// A pass waits this long for samples, so that the views which it selects usually share their first build.
+constexpr std::chrono::seconds kMaxSampleWaitTime{5};
+/// The ranges of later queries can be slightly longer than the recorded ones.
+constexpr double kUrgentRowCountMargin = 1.1;
 constexpr uint32_t kFirstAutomaticViewFormatVersion = 4;
 
 }  // namespace
@@ -54,11 +59,12 @@ void AutomaticViews::RunPass() {
         return;
     }
     const proto::WorkloadTotals totals = budget_percent_ > 0 ? history_.CollectTotals() : proto::WorkloadTotals();
-    auto shapes_by_table = GroupShapesByTable(totals);
+    const ShapesByTableId shapes_by_table_id = GroupShapesByTable(totals);
+    sample_deadline_ = Clock::now() + kMaxSampleWaitTime;
     const SnapshotPointer head = database.PinPublishedHead();
     std::set<uint64_t> table_ids;
     for (const proto::TableState& table : head->GetManifest().tables()) {
-        std::vector<proto::ShapeTotal>& shapes = shapes_by_table[table.schema().name()];
+        std::vector<proto::ShapeTotal> shapes = ListTableShapes(shapes_by_table_id, table);
         if (stop_source_.stop_requested() ||
             (std::ranges::none_of(table.views(), &proto::ViewState::is_automatic) &&
              (table.root().row_count() == 0 || !views::CanRepayView(shapes, {.scan_overhead = scan_overhead_})))) {
@@ -140,8 +146,10 @@ void AutomaticViews::UpdateTable(const Snapshot& head, const proto::TableState& 
     }
     policy.budget_bytes *= kSelectedBudgetFraction;
     const views::ViewAdvisor advisor(workload, descriptions, policy);
-    CreateViews(table, table_advisor.SelectViews(rewrites_, table, workload, advisor, /*verifies_sizes=*/false),
-                table_advisor);
+    CreateViews(
+        table,
+        table_advisor.SelectViews(rewrites_, table, workload, advisor, /*verifies_sizes=*/false, sample_deadline_),
+        table_advisor);
 }
 
 std::chrono::microseconds AutomaticViews::MeasureIdleTime(const proto::ViewState& view,
@@ -159,8 +167,10 @@ bool AutomaticViews::DropObsoleteViews(const proto::TableState& table,
                                        const views::ViewAdvisor& advisor, const proto::WorkloadTotals& totals,
                                        TableAdvisor& table_advisor) {
     std::vector<uint64_t> built_view_ids;
-    for (const proto::ViewState& view : table.views() | std::views::filter(&proto::ViewState::was_built)) {
-        built_view_ids.push_back(view.schema().table_id());
+    for (const proto::ViewState& view : table.views()) {
+        if (!IsInFirstBuild(table, view)) {
+            built_view_ids.push_back(view.schema().table_id());
+        }
     }
     // Each drop changes the value of the other views, so a pass has only one reason.
     for (int index = 0; index < table.views_size(); ++index) {
@@ -197,6 +207,7 @@ void AutomaticViews::CreateViews(const proto::TableState& table, const views::Vi
                                .view = DefineBuildableView(MakeViewName("auto_", selected.candidate),
                                                            selected.candidate.query, table, rewrites_)};
             change.view.set_is_automatic(true);
+            change.view.set_urgent_row_count(std::llround(kUrgentRowCountMargin * selected.urgent_row_count));
             changes.push_back(std::move(change));
         } catch (const Error& error) {
             if (!error.IsRetryable()) {
@@ -217,8 +228,9 @@ void AutomaticViews::CreateViews(const proto::TableState& table, const views::Vi
             }
             throw;
         }
-        spdlog::info("created materialized view {} of table_id={} for scan_count={:.0f}", changes[index].view.name(),
-                     table.schema().table_id(), selection.added_views[index].scan_count);
+        spdlog::info("created materialized view {} of table_id={} for scan_count={:.0f} with urgent_row_count={}",
+                     changes[index].view.name(), table.schema().table_id(), selection.added_views[index].scan_count,
+                     changes[index].view.urgent_row_count());
     }
 }
 

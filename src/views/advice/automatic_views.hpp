@@ -62,6 +62,7 @@ private:
     std::stop_source stop_source_;
     RewriteClient rewrites_;
     std::map<uint64_t, TableProgress> progress_by_table_id_;
+    Clock::time_point sample_deadline_;  ///< Of the current pass.
     PeriodicTask task_;
 };
 

@@ -91,6 +91,7 @@ public:
 
     RedactedShape BuildShape() {
         shape_.set_table_name(table_.name());
+        shape_.set_table_id(table_.table_id());
         for (const proto::ColumnSchema& column : table_.columns()) {
             if (std::ranges::count(use_.scan->column_ids, column.column_id()) > 0) {
                 shape_.add_columns(FormatColumn(table_, column.column_id()));

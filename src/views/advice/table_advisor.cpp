@@ -10,10 +10,8 @@
 #include "storage/column_ranges.hpp"
 #include "storage/deletion_vector.hpp"
 #include "storage/segment_tree.hpp"
-#include "storage/view_planner.hpp"
 #include "views/advice/scan_shapes.hpp"
 #include "views/definition_cache.hpp"
-#include "views/maintenance/view_tasks.hpp"
 
 namespace splitplan {
 namespace {
@@ -65,21 +63,6 @@ std::vector<proto::Segment> SelectSample(const SegmentList& segments, double row
         }
     }
     return sample;
-}
-
-/// Divides `sample` into the inputs of tasks. A group of several segments has at most `max_row_count` rows.
-SegmentGroups GroupSample(const std::vector<proto::Segment>& sample, uint64_t max_row_count) {
-    SegmentGroups groups;
-    uint64_t row_count = 0;
-    for (const proto::Segment& segment : sample) {
-        row_count += segment.row_count();
-        if (groups.empty() || row_count > max_row_count) {
-            groups.emplace_back();
-            row_count = segment.row_count();
-        }
-        groups.back().push_back(segment);
-    }
-    return groups;
 }
 
 /// Returns the range of an integer column without the outermost segments, so that a few outliers do not widen it.
@@ -218,11 +201,12 @@ std::vector<ViewCandidate> TableAdvisor::ListPromisingViews(const proto::TableSt
 
 views::ViewSelection TableAdvisor::SelectViews(const RewriteClient& rewrites, const proto::TableState& table,
                                                const views::TableWorkload& workload, const views::ViewAdvisor& advisor,
-                                               bool verifies_sizes) {
+                                               bool verifies_sizes, std::chrono::steady_clock::time_point deadline) {
     const auto needs_sample = [&](const ViewCandidate& view) {
         return !sizes_.contains(views::DescribeViewRows(view.shape)) &&
                views::BoundRowFraction(statistics_, view.shape) > kNegligibleRowFraction;
     };
+    bool has_pending_samples = !TryCollectSamples(rewrites, deadline);
     std::vector<ViewCandidate> candidates = ListPromisingViews(table, workload, advisor);
     if (candidates.empty()) {
         return {};
@@ -245,74 +229,56 @@ views::ViewSelection TableAdvisor::SelectViews(const RewriteClient& rewrites, co
         }
         candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
         views::ViewSelection selection = advisor.SelectViews(candidates);
+        std::vector<ViewCandidate> sampled;
         std::vector<ViewCandidate> unsampled;
         std::vector<ViewCandidate> unverified;
         for (const views::SelectedView& view : selection.added_views) {
-            if (needs_sample(view.candidate)) {
-                unsampled.push_back(view.candidate);
-            } else if (verifies_sizes && !verified_queries.contains(view.candidate.query)) {
+            (needs_sample(view.candidate) ? unsampled : sampled).push_back(view.candidate);
+            if (verifies_sizes && !verified_queries.contains(view.candidate.query)) {
                 unverified.push_back(view.candidate);
             }
         }
-        if (!unsampled.empty()) {
-            sampled_count += unsampled.size();
-            MeasureViews(rewrites, table, unsampled, select_sample(sample_size));
-        } else if (!unverified.empty()) {
-            std::ranges::transform(unverified, std::inserter(verified_queries, verified_queries.end()),
-                                   &ViewCandidate::query);
-            MeasureViews(rewrites, table, unverified, select_sample(kMaxVerifiedSegmentCount));
-        } else {
+        if (unsampled.empty() && unverified.empty()) {
             return selection;
         }
+        if (has_pending_samples) {
+            // These pay even if the others are as small as they can be.
+            return advisor.SelectViews(sampled);
+        }
+        if (unsampled.empty()) {
+            std::ranges::transform(unverified, std::inserter(verified_queries, verified_queries.end()),
+                                   &ViewCandidate::query);
+        }
+        sampled_count += unsampled.size();
+        samples_ = std::make_unique<ViewSamples>(
+            database_, rewrites.GetWorkers(), table, unsampled.empty() ? unverified : unsampled,
+            select_sample(unsampled.empty() ? kMaxVerifiedSegmentCount : sample_size));
+        has_pending_samples = !TryCollectSamples(rewrites, deadline);
     }
 }
 
-/// Garbage collection deletes the samples, which no commit names.
-void TableAdvisor::MeasureViews(const RewriteClient& rewrites, const proto::TableState& table,
-                                const std::vector<ViewCandidate>& views, const std::vector<proto::Segment>& sample) {
-    ViewTasks tasks(table);
-    const SegmentGroups groups = GroupSample(sample, GetMaxPartRowCount(rewrites.CountThreads()));
-    std::vector<Error> errors;
-    for (size_t index = 0; index < views.size(); ++index) {
-        try {
-            proto::ViewState view = DefineView(views[index].query, table.schema());
-            view.mutable_schema()->set_table_id(index);
-            for (const auto& group : groups) {
-                tasks.AddBuild(view, group, /*is_background=*/false);
-            }
-        } catch (const Error& error) {
-            errors.push_back(error);
+bool TableAdvisor::TryCollectSamples(const RewriteClient& rewrites, std::chrono::steady_clock::time_point deadline) {
+    if (!samples_ || !samples_->WaitForResults(rewrites, deadline)) {
+        return !samples_;
+    }
+    std::vector<ViewSamples::Result> results;
+    try {
+        results = std::exchange(samples_, nullptr)->TakeResults();
+    } catch (const Error& error) {
+        if (deadline == std::chrono::steady_clock::time_point::max()) {
+            throw;
+        }
+        spdlog::warn("sampling candidate views failed with {}; a later pass repeats it", error.GetCodeName());
+        return false;
+    }
+    for (const auto& [view, size] : results) {
+        if (size) {
+            sizes_[views::DescribeViewRows(view.shape)] = *size;
+        } else {
+            RejectView(view);
         }
     }
-    TableChange change;
-    std::ranges::copy(tasks.RunTasks(rewrites, database_.CreateWriter()->GetId(), change), std::back_inserter(errors));
-    for (const Error& error : errors) {
-        const bool has_crashed = error.GetCode() == ErrorCode::kWorkersCrashed;
-        if ((error.IsRetryable() && !has_crashed) || error.GetCode() == ErrorCode::kCancelled) {
-            throw Error(error);
-        }
-        spdlog::info("skipping a candidate view of table_id={}: error_code={}", table.schema().table_id(),
-                     error.GetCodeName());
-    }
-    for (size_t index = 0; index < views.size(); ++index) {
-        std::vector<proto::Segment> outputs;
-        size_t built_group_count = 0;
-        for (const ViewEdit& edit : change.view_edits) {
-            if (edit.view_id == index) {
-                outputs.insert(outputs.end(), edit.outputs.begin(), edit.outputs.end());
-                ++built_group_count;
-            }
-        }
-        if (built_group_count == 0 || built_group_count < groups.size()) {
-            RejectView(views[index]);
-            continue;
-        }
-        const StoredSize size = MeasureSegments(outputs);
-        sizes_[views::DescribeViewRows(views[index].shape)] = {
-            .row_fraction = size.row_count / std::max(1.0, MeasureSegments(sample).row_count),
-            .value_bytes =
-                size.byte_count / std::max(1.0, size.row_count * views::CountViewColumns(views[index].shape))};
-    }
+    return true;
 }
 
 std::string MakeViewName(const std::string& prefix, const ViewCandidate& view) {
@@ -323,12 +289,29 @@ std::string MakeViewName(const std::string& prefix, const ViewCandidate& view) {
                        absl::BytesToHexString(ComputeDigest(view.query).substr(0, 4)));
 }
 
-std::map<std::string, std::vector<proto::ShapeTotal>> GroupShapesByTable(const proto::WorkloadTotals& totals) {
-    std::map<std::string, std::vector<proto::ShapeTotal>> shapes_by_table;
+ShapesByTableId GroupShapesByTable(const proto::WorkloadTotals& totals) {
+    ShapesByTableId shapes;
     for (const proto::ShapeTotal& total : totals.shapes()) {
-        shapes_by_table[total.shape().table_name()].push_back(total);
+        shapes[total.shape().table_id()].push_back(total);
     }
-    return shapes_by_table;
+    return shapes;
+}
+
+std::vector<proto::ShapeTotal> ListTableShapes(const ShapesByTableId& shapes, const proto::TableState& table) {
+    std::set<uint64_t> table_ids{table.schema().table_id()};
+    for (const auto& [table_id, snapshot_id] : table.restored_snapshot_ids()) {
+        table_ids.insert(table_id);
+    }
+    std::vector<proto::ShapeTotal> table_shapes;
+    for (const uint64_t table_id : table_ids) {
+        if (const auto entry = shapes.find(table_id); entry != shapes.end()) {
+            table_shapes.insert(table_shapes.end(), entry->second.begin(), entry->second.end());
+        }
+    }
+    for (proto::ShapeTotal& total : table_shapes) {
+        total.mutable_shape()->set_table_name(table.schema().name());
+    }
+    return table_shapes;
 }
 
 }  // namespace splitplan

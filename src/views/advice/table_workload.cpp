@@ -31,6 +31,7 @@ std::vector<ScanGroup> ListScanGroups(std::vector<proto::ShapeTotal> totals, con
                         .scan_count = total.scan_count(),
                         .row_count = row_count,
                         .base_cost = read_row_count * std::max(1, total.shape().columns_size()),
+                        .max_row_count = static_cast<double>(total.max_row_count()),
                         .first_age_seconds = get_age_seconds(total.first_time_microseconds()),
                         .last_age_seconds = get_age_seconds(total.last_time_microseconds())};
         for (const double count : total.unaligned_bound_counts()) {

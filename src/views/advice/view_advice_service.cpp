@@ -52,10 +52,11 @@ grpc::Status ViewAdviceService::SuggestViews(grpc::ServerContext* context, const
         }
         const auto head = database_.PinHead();
         const RewriteClient rewrites(workers_, context);
-        for (auto& [name, shapes] : GroupShapesByTable(history_.CollectTotals())) {
-            const proto::TableState* table = head->FindTable(name);
-            if (table != nullptr && table->root().row_count() > 0 && principal.HasTableGrant(name)) {
-                AddProposals(database_, rewrites, *head, *table, std::move(shapes), request->budget_percent(),
+        const ShapesByTableId shapes_by_table_id = GroupShapesByTable(history_.CollectTotals());
+        for (const proto::TableState& table : head->GetManifest().tables()) {
+            std::vector<proto::ShapeTotal> shapes = ListTableShapes(shapes_by_table_id, table);
+            if (!shapes.empty() && table.root().row_count() > 0 && principal.HasTableGrant(table.schema().name())) {
+                AddProposals(database_, rewrites, *head, table, std::move(shapes), request->budget_percent(),
                              *response);
             }
         }

@@ -34,6 +34,16 @@ constexpr double kUpkeepAmplification = 2;
 constexpr double kBuildOverheadFactor = 1000;
 constexpr double kCommitOverheadFactor = 25;
 
+/// The rate of scans is measured while they are slow, so a view usually pays for itself much sooner than this.
+constexpr double kMaxUrgentPaybackSeconds = 4 * 3600;
+
+/// Returns the cost of a build per row of the table.
+double EstimateRowCost(const ViewCandidate& view) {
+    return (kBuildCostPerColumn * (CountViewColumns(view.shape) + view.shape.filters_size())) +
+           (view.shape.kind() == ScanShape::TOP_ROWS ? kRankingCostPerRow : 0) +
+           (kWriteCostPerViewRow * view.row_fraction);
+}
+
 /// Returns the ratio of future scans to the `scan_count` recorded ones. The more often a shape has recurred, the more
 /// likely it is to continue. At a ratio of 1, a wrong decision costs at most what the recorded scans did.
 double ProjectRecurrence(double scan_count) {
@@ -128,9 +138,7 @@ double ViewAdvisor::EstimateBenefit(const ViewCandidate& view, double saving, do
     if (!policy_.requires_payback) {
         return saving;
     }
-    const double row_cost = (kBuildCostPerColumn * (CountViewColumns(view.shape) + view.shape.filters_size())) +
-                            (view.shape.kind() == ScanShape::TOP_ROWS ? kRankingCostPerRow : 0) +
-                            (kWriteCostPerViewRow * view.row_fraction);
+    const double row_cost = EstimateRowCost(view);
     const double upkeep_per_second = (workload_.appended_rows_per_second * row_cost * kUpkeepAmplification) +
                                      (workload_.commits_per_second * kCommitOverheadFactor * policy_.scan_overhead);
     // The saving has decayed, so the upkeep of the same period must too.
@@ -149,6 +157,7 @@ SelectedView ViewAdvisor::EvaluateView(ViewList views, const RatedView& view) co
     double total_base_cost = 0;
     double improved_cost = 0;
     double saving = 0;
+    double max_row_count = 0;
     double first_age_seconds = -INFINITY;
     double last_age_seconds = INFINITY;
     for (size_t index = 0; index < workload_.scans.size(); ++index) {
@@ -159,6 +168,7 @@ SelectedView ViewAdvisor::EvaluateView(ViewList views, const RatedView& view) co
             result.scan_count += group.scan_count;
             improved_cost += group.scan_count * cost;
             saving += group.scan_count * difference;
+            max_row_count = std::max(max_row_count, group.max_row_count);
             first_age_seconds = std::max(first_age_seconds, group.first_age_seconds);
             last_age_seconds = std::min(last_age_seconds, group.last_age_seconds);
         }
@@ -168,6 +178,9 @@ SelectedView ViewAdvisor::EvaluateView(ViewList views, const RatedView& view) co
     if ((is_recurring || view.candidate.view_id != 0) && saving > improved_cost * kMinSavingFraction) {
         result.saving_fraction = saving / total_base_cost;
         result.benefit = std::max(0.0, EstimateBenefit(view.candidate, saving, result.scan_count, first_age_seconds));
+        const double urgent_cost = max_row_count * EstimateRowCost(view.candidate);
+        const bool is_urgent = saving * kMaxUrgentPaybackSeconds > urgent_cost * first_age_seconds;
+        result.urgent_row_count = is_urgent ? max_row_count : 0;
     }
     return result;
 }

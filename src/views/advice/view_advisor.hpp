@@ -23,6 +23,8 @@ struct SelectedView {
     double scan_count = 0;       ///< See ViewProposal.
     double saving_fraction = 0;  ///< See ViewProposal.
     double benefit = 0;  ///< The expected saving less the cost of the build and the upkeep; 0 if it is rejected.
+    /// The most rows that one of its scans reads, or 0 unless building that many soon pays for itself.
+    double urgent_row_count = 0;
 };
 
 struct ViewSelection {

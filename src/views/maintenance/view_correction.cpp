@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/fast_path_metrics.hpp"
 #include "storage/deletion_vector.hpp"
@@ -183,10 +182,8 @@ void ListPartCorrections(ManifestStore& manifests, const proto::TableSchema& tab
 
 void CorrectViewParts(Database& database, const PinnedSnapshot& head, const RewriteClient& rewrites, LeaseId lease_id,
                       TableChange& change) {
-    // NOLINTNEXTLINE(concurrency-mt-unsafe)
-    static const bool is_disabled = std::getenv("SPLITPLAN_DISABLE_VIEW_PART_CORRECTIONS") != nullptr;
     const proto::TableState* table = head.FindTable(change.table.name());
-    if (is_disabled || table == nullptr || table->views().empty()) {
+    if (table == nullptr || table->views().empty()) {
         return;
     }
     const std::map<uint64_t, DeletedRows> deletions = ListDeletedRows(change, lease_id);

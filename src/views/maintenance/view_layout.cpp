@@ -2,6 +2,7 @@
 
 #include "storage/segment_tree.hpp"
 #include "views/definition_cache.hpp"
+#include "views/maintenance/view_backlog.hpp"
 
 namespace splitplan {
 namespace {
@@ -36,10 +37,15 @@ uint64_t ChooseMaxLinkedRowCount(const views::ViewDefinition& definition, const 
 ViewBuildLayout ReadBuildLayout(ManifestStore& manifests, const proto::TableState& table, const proto::ViewState& view,
                                 size_t thread_count) {
     const auto definition = GetViewDefinition(view, table.schema());
+    const uint64_t covered_row_count = CountCoveredRows(table, view);
     return {.parts = SearchTree(manifests, view.part_root(), {}),
             .merges_rows = definition->kind != views::ViewKind::kProjection,
             .find_periods = MakePeriodFinder(*definition, &views::ViewPeriod::base_column_id),
             .thread_count = thread_count,
+            .row_fraction = covered_row_count < kViewSegmentRowCount
+                                ? std::nullopt
+                                : std::optional(static_cast<double>(view.segment_root().row_count()) /
+                                                static_cast<double>(covered_row_count)),
             .max_linked_row_count = ChooseMaxLinkedRowCount(*definition, table)};
 }
 

@@ -43,7 +43,8 @@ ExecutableQuery BuildViewPlan(const RewriteClient& rewrites, const ViewQuery& vi
     proto::RunTasksRequest& request = query.request_prototype;
     request.set_query_id("view." + GenerateRandomId(8));
     request.set_user(kUserName);
-    request.set_is_background(view_query.is_background);
+    request.set_is_background(view_query.priority != ViewPriority::kQuery);
+    request.set_is_urgent(view_query.priority == ViewPriority::kUrgent);
     request.mutable_settings()->insert({{"TimeZone", "UTC"}, {"Calendar", "gregorian"}});
 
     SegmentCover segments;

@@ -6,6 +6,12 @@
 
 namespace splitplan {
 
+enum class ViewPriority : uint8_t {
+    kQuery,       ///< That of a user's query of the same size.
+    kBackground,  ///< The workers' share for maintenance.
+    kUrgent,      ///< See RunTasksRequest.is_urgent.
+};
+
 struct ViewQuery {
     proto::TableSchema input_schema;  ///< Of the base table or of a view.
     std::vector<uint32_t> input_column_ids;
@@ -13,7 +19,7 @@ struct ViewQuery {
     /// Returns a query with the columns of `view_schema`, given one for the live rows of `input_segments`.
     std::function<std::string(const std::string& rows_sql)> make_sql;
     proto::TableSchema view_schema;
-    bool is_background = false;  ///< Its tasks start with the priority of a long query.
+    ViewPriority priority = ViewPriority::kQuery;
     /// Optional. Is called periodically while the query runs, and cancels it by throwing.
     std::function<void()> check_cancellation;
 };

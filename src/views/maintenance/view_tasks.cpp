@@ -1,11 +1,13 @@
 #include "views/maintenance/view_tasks.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "ingest/table_definition.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/segment_tree.hpp"
 #include "storage/view_planner.hpp"
+#include "views/maintenance/view_backlog.hpp"
 #include "views/maintenance/view_layout.hpp"
 
 namespace splitplan {
@@ -63,44 +65,43 @@ proto::ViewState DefineBuildableView(const std::string& name, const std::string&
         RequireStorableType(column.name(), ParseTypeName(session, column.type()));
     }
     ViewTasks tasks(table);
-    tasks.AddBuild(view, /*base_segments=*/{}, /*is_background=*/false);
-    tasks.AddMerge(view, /*view_segments=*/{});
+    tasks.AddBuild(view, /*base_segments=*/{}, ViewPriority::kQuery);
+    tasks.AddMerge(view, /*view_segments=*/{}, ViewPriority::kQuery);
     tasks.CheckPlans(rewrites);
     return view;
 }
 
 ViewQuery& ViewTasks::AddTask(const proto::ViewState& view, ViewEdit::Kind kind, std::vector<proto::Segment> inputs,
-                              const proto::TableSchema& source) {
+                              const proto::TableSchema& source, ViewPriority priority) {
     Task& task = tasks_.emplace_back();
-    task.query = {.input_schema = source,
-                  .input_segments = inputs,
-                  .view_schema = view.schema(),
-                  .is_background = !view.was_built()};
+    task.query = {.input_schema = source, .input_segments = inputs, .view_schema = view.schema(), .priority = priority};
     std::ranges::transform(source.columns(), std::back_inserter(task.query.input_column_ids),
                            &proto::ColumnSchema::column_id);
     task.edit = {.kind = kind, .view_id = view.schema().table_id(), .inputs = std::move(inputs)};
     return task.query;
 }
 
-void ViewTasks::AddBuild(const proto::ViewState& view, std::vector<proto::Segment> base_segments, bool is_background) {
+void ViewTasks::AddBuild(const proto::ViewState& view, std::vector<proto::Segment> base_segments,
+                         ViewPriority priority) {
     const auto definition = GetDefinition(view);
-    ViewQuery& query = AddTask(view, ViewEdit::Kind::kBuild, std::move(base_segments), table_.schema());
-    query.is_background = is_background;
+    ViewQuery& query = AddTask(view, ViewEdit::Kind::kBuild, std::move(base_segments), table_.schema(), priority);
     query.input_column_ids = definition->base_column_ids;
     query.make_sql = [definition](const std::string& rows_sql) { return views::MakeBuildSql(*definition, rows_sql); };
 }
 
 void ViewTasks::AddRollup(const proto::ViewState& view, std::vector<proto::Segment> base_segments,
-                          const proto::ViewState& fine_view, std::vector<proto::Segment> fine_segments) {
-    ViewQuery& query = AddTask(view, ViewEdit::Kind::kBuild, std::move(base_segments), fine_view.schema());
+                          const proto::ViewState& fine_view, std::vector<proto::Segment> fine_segments,
+                          ViewPriority priority) {
+    ViewQuery& query = AddTask(view, ViewEdit::Kind::kBuild, std::move(base_segments), fine_view.schema(), priority);
     query.input_segments = std::move(fine_segments);
     query.make_sql = [coarse = GetDefinition(view), fine = GetDefinition(fine_view)](const std::string& rows_sql) {
         return views::MakeRollupSql(*coarse, *fine, rows_sql).value();
     };
 }
 
-void ViewTasks::AddMerge(const proto::ViewState& view, std::vector<proto::Segment> view_segments) {
-    ViewQuery& query = AddTask(view, ViewEdit::Kind::kMerge, std::move(view_segments), view.schema());
+void ViewTasks::AddMerge(const proto::ViewState& view, std::vector<proto::Segment> view_segments,
+                         ViewPriority priority) {
+    ViewQuery& query = AddTask(view, ViewEdit::Kind::kMerge, std::move(view_segments), view.schema(), priority);
     query.make_sql = [definition = GetDefinition(view)](const std::string& rows_sql) {
         return views::MakeMergeSql(*definition, rows_sql);
     };
@@ -135,13 +136,20 @@ void ViewTasks::LimitTasks(Database& database, Clock::time_point deadline) {
     }
 }
 
-std::vector<Error> ViewTasks::RunTasks(const RewriteClient& rewrites, LeaseId lease_id, TableChange& change) {
+std::vector<ViewTasks::Failure> ViewTasks::RunTasks(const RewriteClient& rewrites, LeaseId lease_id,
+                                                    TableChange& change) {
     if (tasks_.empty()) {
         return {};
     }
     ReachFaultPoint("view.before_tasks");
-    rewrites.DistributeTasks(tasks_.size(), [&](size_t index, size_t /*worker_index*/) {
-        Task& task = tasks_[index];
+    std::vector<size_t> order(tasks_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, std::greater(), [&](size_t index) {
+        const SegmentGroup& inputs = tasks_[index].edit.inputs;
+        return inputs.empty() ? TreePosition() : GetTreePosition(inputs.back());
+    });
+    rewrites.DistributeTasks(order.size(), [&](size_t index, size_t /*worker_index*/) {
+        Task& task = tasks_[order[index]];
         try {
             if (!task.query.input_segments.empty()) {
                 task.edit.read_row_count = SumRowCounts(task.query.input_segments);
@@ -151,16 +159,16 @@ std::vector<Error> ViewTasks::RunTasks(const RewriteClient& rewrites, LeaseId le
             task.error = error;
         }
     });
-    std::vector<Error> errors;
+    std::vector<Failure> failures;
     for (Task& task : std::exchange(tasks_, {})) {
         if (task.error) {
-            errors.push_back(*task.error);
+            failures.push_back({.edit = std::move(task.edit), .error = *task.error});
         } else {
             change.view_edits.push_back(std::move(task.edit));
         }
     }
     ReachFaultPoint("view.before_commit");
-    return errors;
+    return failures;
 }
 
 void CoverNewSegments(Database& database, const PinnedSnapshot& head, const RewriteClient& rewrites, LeaseId lease_id,
@@ -178,7 +186,7 @@ void CoverNewSegments(Database& database, const PinnedSnapshot& head, const Rewr
         }
         for (auto& group : PlanViewBuilds(SelectBuildInputs(manifests, view, change),
                                           ReadBuildLayout(manifests, *table, view, rewrites.CountThreads()))) {
-            tasks.AddBuild(view, std::move(group), /*is_background=*/false);
+            tasks.AddBuild(view, std::move(group), ViewPriority::kQuery);
         }
     }
     tasks.LimitTasks(database, Clock::now() + kCoverTimeout);

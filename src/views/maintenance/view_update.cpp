@@ -4,7 +4,6 @@
 
 #include "base/digest.hpp"
 #include "catalog/leader_election.hpp"
-#include "storage/deletion_vector.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/retention_check.hpp"
 #include "storage/segment_tree.hpp"
@@ -19,13 +18,19 @@ namespace {
 constexpr size_t kTaskCountPerWorker = 8;
 constexpr uint64_t kLargePartCount = 2;
 constexpr uint64_t kLargeBuildRowCount = 64 << 10;
+/// The first window shows the view's size, by which later tasks cover several periods. The windows then grow.
+constexpr uint64_t kFirstWindowRowCountPerThread = uint64_t{4} << 20;
+constexpr uint64_t kWindowGrowthFactor = 8;
+/// Compaction has the same share of the workers, and waits for an older query.
+constexpr uint64_t kBacklogWindowRowCountPerThread = uint64_t{8} << 20;
 
 /// Adds the tasks of one view to an update.
 class UpdatePlanner {
 public:
     UpdatePlanner(ManifestStore& manifests, const ViewLocation& location, const RewriteClient& rewrites,
-                  ViewTasks& tasks)
+                  const ViewUpdateRequest& request, ViewTasks& tasks)
         : manifests_(manifests),
+          request_(request),
           table_(*location.table),
           view_(*location.view),
           worker_count_(rewrites.CountWorkers()),
@@ -34,14 +39,17 @@ public:
           tasks_(tasks),
           initial_task_count_(tasks.GetCount()) {}
 
-    void PlanTasks(uint64_t last_segment_id) {
-        if (!view_.was_built()) {
+    void PlanTasks() {
+        if (request_.scope == UpdateScope::kBacklog) {
+            PlanMerges();
+        } else if (IsInFirstBuild(table_, view_)) {
             PlanRollups();
         }
         if (CountTasks() == 0) {
-            PlanBuilds(last_segment_id);
+            PlanBuilds();
         }
-        if (CountTasks() == 0 || view_.uncovered_root().row_count() <= kMaxViewBuildRowCount) {
+        if (request_.scope != UpdateScope::kBacklog &&
+            (CountTasks() == 0 || input_row_count_ <= kMaxViewBuildRowCount)) {
             PlanMerges();
         }
     }
@@ -51,6 +59,30 @@ private:
     [[nodiscard]] bool IsFull() const {
         return CountTasks() >= kTaskCountPerWorker * worker_count_ ||
                input_row_count_ >= kLargePartCount * max_part_row_count_;
+    }
+
+    [[nodiscard]] ViewPriority ChoosePriority() const {
+        if (request_.scope == UpdateScope::kBacklog) {
+            return ViewPriority::kBackground;
+        }
+        if (!IsInFirstBuild(table_, view_)) {
+            return ViewPriority::kQuery;
+        }
+        return view_.urgent_row_count() > 0 ? ViewPriority::kUrgent : ViewPriority::kBackground;
+    }
+
+    /// It depends only on the covered rows until the end of an urgent build, so new views of a table share it.
+    [[nodiscard]] uint64_t ChooseWindowRowCount() const {
+        if (request_.scope == UpdateScope::kBacklog) {
+            return kBacklogWindowRowCountPerThread * thread_count_;
+        }
+        const uint64_t covered_row_count = CountCoveredRows(table_, view_);
+        const uint64_t min_row_count = kFirstWindowRowCountPerThread * thread_count_;
+        const uint64_t row_count =
+            std::clamp(kWindowGrowthFactor * covered_row_count, min_row_count, kLargePartCount * max_part_row_count_);
+        return ChoosePriority() == ViewPriority::kUrgent
+                   ? std::min(row_count, view_.urgent_row_count() - covered_row_count + min_row_count)
+                   : row_count;
     }
 
     /// Uses the smallest finer view that has a part of which this view covers nothing.
@@ -84,7 +116,8 @@ private:
             auto fine_segments = FindSegmentsById(manifests_, fine_view.segment_root(), part.view_segments());
             const uint64_t fine_row_count = SumRowCounts(fine_segments);
             if (base_segments.empty() || SumRowCounts(base_segments) != part.base_row_count() ||
-                fine_row_count > max_part_row_count_) {
+                fine_row_count > max_part_row_count_ ||
+                GetFailureStatus(base_segments.front()) != FailedBuilds::Status::kUnknown) {
                 continue;
             }
             const PeriodRange periods = find_periods(base_segments.front());
@@ -101,48 +134,38 @@ private:
         for (Rollup& rollup : rollups | std::views::reverse | std::views::values | std::views::join) {
             if (!IsFull()) {
                 input_row_count_ += SumRowCounts(rollup.fine_segments);
-                tasks_.AddRollup(view_, std::move(rollup.base_segments), fine_view, std::move(rollup.fine_segments));
+                tasks_.AddRollup(view_, std::move(rollup.base_segments), fine_view, std::move(rollup.fine_segments),
+                                 ChoosePriority());
             }
         }
     }
 
-    /// Returns the uncovered segments up to `last_segment_id` among the last `row_count` uncovered rows, or slightly
-    /// more.
-    [[nodiscard]] SegmentGroup ListNewestSegments(uint64_t row_count, uint64_t last_segment_id) const {
-        uint64_t remaining_row_count = view_.uncovered_root().row_count();
-        const auto try_skip_rows = [&](uint64_t skipped_row_count) {
-            const bool is_skipped = remaining_row_count >= row_count + skipped_row_count;
-            remaining_row_count -= is_skipped ? skipped_row_count : 0;
-            return is_skipped;
-        };
-        SegmentGroup segments;
-        const auto enter_node = [&](const proto::NodeReference& node) {
-            return !segments.empty() || !try_skip_rows(node.row_count());
-        };
-        const auto visit_segment = [&](const proto::Segment& segment) {
-            if (!segments.empty() || !try_skip_rows(CountLiveRows(segment))) {
-                segments.push_back(segment);
-            }
-        };
-        VisitTree(manifests_, view_.uncovered_root(), {.enter_node = enter_node, .visit_segment = visit_segment});
-        std::erase_if(segments, [&](const proto::Segment& segment) {
-            // A compaction gives the rows a new segment_id.
-            const uint64_t arrival_id = segment.run().first_arrival_id();
-            return segment.segment_id() > last_segment_id && (arrival_id == 0 || arrival_id > last_segment_id);
-        });
-        return segments;
+    [[nodiscard]] FailedBuilds::Status GetFailureStatus(const proto::Segment& segment) const {
+        return request_.failed_builds != nullptr ? request_.failed_builds->GetStatus(view_.schema().table_id(), segment)
+                                                 : FailedBuilds::Status::kUnknown;
     }
 
     /// Most queries read the latest partitions, so those come first.
-    void PlanBuilds(uint64_t last_segment_id) {
-        SegmentGroup segments;
-        for (uint64_t row_count = (kLargePartCount + 1) * max_part_row_count_;; row_count *= 2) {
-            segments = ListNewestSegments(row_count, last_segment_id);
-            if (!segments.empty() || row_count > view_.uncovered_root().row_count()) {
-                break;
+    void PlanBuilds() {
+        const auto accepts_segment = [&](const proto::Segment& segment) {
+            // A compaction gives the rows a new segment_id.
+            const uint64_t first_arrival_id = segment.run().first_arrival_id();
+            return (first_arrival_id != 0 ? first_arrival_id : segment.segment_id()) <= request_.last_segment_id &&
+                   GetFailureStatus(segment) != FailedBuilds::Status::kFailed;
+        };
+        SegmentGroup segments = ListBuildSegments(
+            manifests_, table_, view_,
+            {.scope = request_.scope, .row_count = ChooseWindowRowCount(), .accepts_segment = accepts_segment});
+        SegmentGroups groups;
+        std::erase_if(segments, [&](const proto::Segment& segment) {
+            const bool is_suspected = GetFailureStatus(segment) == FailedBuilds::Status::kSuspected;
+            if (is_suspected) {
+                groups.push_back({segment});
             }
-        }
-        SegmentGroups groups = PlanViewBuilds(segments, ReadBuildLayout(manifests_, table_, view_, thread_count_));
+            return is_suspected;
+        });
+        std::ranges::move(PlanViewBuilds(segments, ReadBuildLayout(manifests_, table_, view_, thread_count_)),
+                          std::back_inserter(groups));
         // Late rows keep uncovering small segments of recent partitions, which must not take every task.
         const auto is_large = [](const SegmentGroup& group) { return SumRowCounts(group) >= kLargeBuildRowCount; };
         const bool has_large_group = std::ranges::any_of(groups, is_large);
@@ -150,20 +173,23 @@ private:
             const bool has_spare_task = !has_large_group || CountTasks() < kTaskCountPerWorker * worker_count_ / 2;
             if (!IsFull() && (has_spare_task || is_large(group))) {
                 input_row_count_ += SumRowCounts(group);
-                tasks_.AddBuild(view_, std::move(group), /*is_background=*/!view_.was_built());
+                tasks_.AddBuild(view_, std::move(group), ChoosePriority());
             }
         }
     }
 
     void PlanMerges() {
         for (auto& group : PlanViewMerges(ReadMergeLayout(manifests_, table_, view_))) {
-            if (!IsFull()) {
-                tasks_.AddMerge(view_, std::move(group));
+            const auto scope =
+                SumRowCounts(group) > kMaxSmallMergeRowCount ? UpdateScope::kBacklog : UpdateScope::kRecent;
+            if (!IsFull() && (request_.scope == scope || request_.scope == UpdateScope::kAll)) {
+                tasks_.AddMerge(view_, std::move(group), ChoosePriority());
             }
         }
     }
 
     ManifestStore& manifests_;
+    const ViewUpdateRequest& request_;
     const proto::TableState& table_;
     const proto::ViewState& view_;
     size_t worker_count_;
@@ -191,29 +217,29 @@ ViewLocation LocateView(const PinnedSnapshot& snapshot, const std::string& name)
                 name, snapshot.GetId());
 }
 
-ViewUpdateResult RunViewUpdate(Committer& committer, const RewriteClient& rewrites, std::span<const std::string> names,
-                               uint64_t last_segment_id, std::chrono::steady_clock::time_point deadline) {
+ViewUpdateResult RunViewUpdate(Committer& committer, const RewriteClient& rewrites, const ViewUpdateRequest& request) {
     Database& database = committer.GetDatabase();
     SnapshotPointer head = database.PinHead();
     const auto plan_tasks = [&](const ViewLocation& location, ViewTasks& tasks) {
         ReadRetainedSnapshot(database, *head, [&] {
-            UpdatePlanner(database.GetManifests(), location, rewrites, tasks).PlanTasks(last_segment_id);
+            UpdatePlanner(database.GetManifests(), location, rewrites, request, tasks).PlanTasks();
         });
     };
-    const std::string table_name = LocateView(*head, names.front()).table->schema().name();
+    const std::string table_name = LocateView(*head, request.names.front()).table->schema().name();
     // The elections only avoid duplicate work.
     std::map<uint64_t, LeaderElection> elections;
     bool is_complete = true;
-    for (const std::string& name : names) {
+    for (const std::string& name : request.names) {
         const ViewLocation location = LocateView(*head, name);
         ViewTasks tasks(*location.table);
         plan_tasks(location, tasks);
         if (tasks.GetCount() > 0) {
             is_complete = false;
             const uint64_t view_id = location.view->schema().table_id();
+            const std::string election_name =
+                std::format("view-{}{}", view_id, request.scope == UpdateScope::kBacklog ? "-backlog" : "");
             const auto election =
-                elections.try_emplace(view_id, database.GetCatalog().GetClient(), std::format("view-{}", view_id))
-                    .first;
+                elections.try_emplace(view_id, database.GetCatalog().GetClient(), election_name).first;
             if (!election->second.TryAcquireLeadership()) {
                 elections.erase(election);
             }
@@ -232,8 +258,20 @@ ViewUpdateResult RunViewUpdate(Committer& committer, const RewriteClient& rewrit
     }
     const auto lease = database.CreateWriter();
     TableChange change{.operation = TableOperation::kUpdateView, .table = table.schema()};
-    tasks.LimitTasks(database, deadline);
-    std::vector<Error> errors = tasks.RunTasks(rewrites, lease->GetId(), change);
+    tasks.LimitTasks(database, request.deadline);
+    std::vector<Error> errors;
+    for (const auto& [edit, error] : tasks.RunTasks(rewrites, lease->GetId(), change)) {
+        if (request.failed_builds != nullptr && edit.kind == ViewEdit::Kind::kBuild &&
+            error.GetCode() == ErrorCode::kQueryFailed) {
+            // The message can quote the table's values.
+            spdlog::warn(
+                "view_id={} fails on a row of segment_count={}; repeating `materialized-view create` prints the cause",
+                edit.view_id, edit.inputs.size());
+            request.failed_builds->RecordFailure(edit.view_id, edit.inputs);
+        } else {
+            errors.push_back(error);
+        }
+    }
     CommitEdits(committer, lease->GetId(), change);
     for (const Error& error : errors) {
         CheckNotCollected(database, *head, error);

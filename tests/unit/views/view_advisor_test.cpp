@@ -69,6 +69,14 @@ TEST_F(ViewAdvisorTest, WaitsUntilTheScansRepayTheBuild) {
               "SELECT store, date_trunc('day', sold_at), count(*) FROM sales GROUP BY ALL");
 }
 
+TEST_F(ViewAdvisorTest, BuildIsUrgentOnlyIfScansAreFrequent) {
+    AddScans("store", 30);
+    workload.scans[0].max_row_count = kAdvisedRowCount / 5;
+    EXPECT_EQ(SelectViews().added_views.at(0).urgent_row_count, kAdvisedRowCount / 5);
+    workload.scans[0].first_age_seconds = 7 * 86'400;
+    EXPECT_EQ(SelectViews().added_views.at(0).urgent_row_count, 0);
+}
+
 TEST_F(ViewAdvisorTest, RejectsViewWhoseUpkeepExceedsItsSaving) {
     AddScans("store", 30);
     workload.appended_rows_per_second = 1e9;
@@ -134,6 +142,16 @@ TEST(WorkloadTotalsTest, SumsOfCoordinatorsDecayAndUseMeasuredRows) {
     ASSERT_EQ(groups.size(), 1);
     EXPECT_DOUBLE_EQ(groups[0].scan_count, 0.75);
     EXPECT_DOUBLE_EQ(groups[0].base_cost, 10);
+}
+
+TEST(WorkloadTotalsTest, LongQueryCountsOnceFromItsStart) {
+    WorkloadAccumulator totals;
+    totals.AddRecord(MakeScanRecord("a", 0), RecordKind::kStart);
+    EXPECT_EQ(totals.BuildTotals().shapes(0).scan_count(), 1);
+    totals.AddRecord(MakeScanRecord("a", 0), RecordKind::kEnd);
+    WorkloadAccumulator expected;
+    expected.AddRecord(MakeScanRecord("a", 0));
+    EXPECT_EQ(totals.BuildTotals().DebugString(), expected.BuildTotals().DebugString());
 }
 
 TEST(WorkloadTotalsTest, KeepsRecurringShapeAmongManyOthers) {
