@@ -48,6 +48,8 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "add_rank_filters",
     "choose_build_sides",
     "radix_joins",
+    "filter_shuffle_joins",
+    "rank_threshold",
     "replace_windows",
     "split_distinct_counts",
     // worker: the output

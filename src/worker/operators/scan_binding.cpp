@@ -161,6 +161,9 @@ PlanPointer BindScan(duckdb::ClientContext& context, PlanPointer plan, ScanTask&
     if (parent_index < path.size() && is_within_budget) {
         TaskProfiler::DescribeFusion(path[parent_index]->get(), [&] {
             FuseReduction(*pipeline, **path[parent_index], bindings);
+            if (parent_index + 1 < path.size()) {
+                FuseRankThreshold(*pipeline, **path[parent_index + 1]);
+            }
             return false;
         });
     }

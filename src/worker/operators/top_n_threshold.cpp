@@ -1,11 +1,14 @@
 #include "worker/operators/top_n_threshold.hpp"
 
 #include <duckdb/common/radix.hpp>
+#include <duckdb/planner/expression/bound_window_expression.hpp>
 
 #include <queue>
 
 #include "base/fast_path_metrics.hpp"
 #include "plan/determinism.hpp"
+#include "plan/pass_runner.hpp"
+#include "staging/rank_limit.hpp"
 
 namespace splitplan {
 namespace {
@@ -13,17 +16,110 @@ namespace {
 /// With a larger limit, maintaining the threshold costs more than it saves.
 constexpr uint64_t kMaxRowLimit = 1 << 17;
 
-/// Maps each value to a *rank* that does not decrease along the sort order, and passes a row unless `row_limit` earlier
-/// rows have a lower rank.
-class ThresholdPredicate {
+/// Maps each value of a sort key to a *rank* that does not decrease along the sort order.
+class RankCoder {
+public:
+    explicit RankCoder(const duckdb::BoundOrderByNode& order)
+        : inversion_mask_(order.type == duckdb::OrderType::DESCENDING ? -1 : 0),
+          null_rank_(order.null_order == duckdb::OrderByNullType::NULLS_FIRST ? INT64_MIN : INT64_MAX),
+          is_double_(order.expression->return_type.id() == duckdb::LogicalTypeId::DOUBLE) {}
+
+    static bool SupportsKey(const duckdb::Expression& key) {
+        return !IsVolatile(key) &&
+               (IsIntegerOrdered(key.return_type) || key.return_type.id() == duckdb::LogicalTypeId::DOUBLE);
+    }
+
+protected:
+    [[nodiscard]] int64_t ComputeRank(int64_t word) const {
+        if (is_double_) {
+            word = static_cast<int64_t>(duckdb::Radix::EncodeDouble(std::bit_cast<double>(word)) / 2);
+        }
+        return word ^ inversion_mask_;
+    }
+
+    [[nodiscard]] int64_t ComputeRank(const IntegerVector& keys, size_t index) const {
+        return keys.IsNull(index) ? null_rank_ : ComputeRank(keys.values[index]);
+    }
+
+    int64_t inversion_mask_;
+    int64_t null_rank_;
+    bool is_double_;
+};
+
+/// Passes a row unless `row_limit` rows have a lower rank among the adjacent earlier rows of its partition.
+class PartitionThresholdPredicate : RankCoder {
+public:
+    PartitionThresholdPredicate(ScanBatch& batch, std::vector<Slot> partition_slots, Slot slot,
+                                const duckdb::BoundOrderByNode& order, size_t row_limit)
+        : RankCoder(order),
+          batch_(batch),
+          partition_slots_(std::move(partition_slots)),
+          slot_(slot),
+          row_limit_(row_limit) {}
+
+    size_t SelectRows(uint32_t* indexes) {
+        const size_t input_row_count = batch_.GetRowCount();
+        VectorArray<uint8_t> starts_partition{};
+        for (size_t key_index = 0; key_index < partition_slots_.size(); ++key_index) {
+            const IntegerVector& keys = batch_.GetIntegers(partition_slots_[key_index]);
+            const auto get_key = [&](size_t index) { return std::pair(keys.values[index], keys.IsNull(index)); };
+            const bool is_first_new = std::exchange(last_keys_[key_index], get_key(input_row_count - 1)) != get_key(0);
+            starts_partition[0] |= static_cast<uint8_t>(is_first_new);
+            for (size_t index = 1; index < input_row_count; ++index) {
+                starts_partition[index] |= static_cast<uint8_t>(keys.values[index] != keys.values[index - 1]);
+            }
+            for (size_t index = 1; keys.has_null_flags && index < input_row_count; ++index) {
+                starts_partition[index] |= keys.null_flags[index] ^ keys.null_flags[index - 1];
+            }
+        }
+        const IntegerVector& keys = batch_.GetIntegers(slot_);
+        size_t row_count = 0;
+        int64_t threshold = GetThreshold();
+        for (size_t index = 0; index < input_row_count; ++index) {
+            if (starts_partition[index] != 0) {
+                lowest_ranks_.clear();
+                threshold = INT64_MAX;
+            }
+            if (const int64_t rank = ComputeRank(keys, index); rank <= threshold) {
+                indexes[row_count++] = index;
+                AddRank(rank);
+                threshold = GetThreshold();
+            }
+        }
+        return row_count;
+    }
+
+private:
+    [[nodiscard]] int64_t GetThreshold() const {
+        return lowest_ranks_.size() < row_limit_ ? INT64_MAX : lowest_ranks_[0];
+    }
+
+    void AddRank(int64_t rank) {
+        if (lowest_ranks_.size() == row_limit_) {
+            std::ranges::pop_heap(lowest_ranks_);
+            lowest_ranks_.back() = rank;
+            std::ranges::push_heap(lowest_ranks_);
+            return;
+        }
+        lowest_ranks_.push_back(rank);
+        if (lowest_ranks_.size() == row_limit_) {
+            std::ranges::make_heap(lowest_ranks_);
+        }
+    }
+
+    ScanBatch& batch_;
+    std::vector<Slot> partition_slots_;
+    std::vector<std::pair<int64_t, bool>> last_keys_{partition_slots_.size()};  ///< With true for a NULL.
+    Slot slot_;
+    size_t row_limit_;
+    std::vector<int64_t> lowest_ranks_;  ///< A heap once it has `row_limit_` ranks.
+};
+
+/// Passes a row unless `row_limit` earlier rows have a lower rank.
+class ThresholdPredicate : RankCoder {
 public:
     ThresholdPredicate(ScanBatch& batch, Slot slot, const duckdb::BoundOrderByNode& order, size_t row_limit)
-        : batch_(batch),
-          slot_(slot),
-          inversion_mask_(order.type == duckdb::OrderType::DESCENDING ? -1 : 0),
-          null_rank_(order.null_order == duckdb::OrderByNullType::NULLS_FIRST ? INT64_MIN : INT64_MAX),
-          is_double_(batch.GetType(slot).id() == duckdb::LogicalTypeId::DOUBLE),
-          lowest_ranks_({}, std::vector<int64_t>(row_limit, INT64_MAX)) {}
+        : RankCoder(order), batch_(batch), slot_(slot), lowest_ranks_({}, std::vector<int64_t>(row_limit, INT64_MAX)) {}
 
     [[nodiscard]] int64_t GetThreshold() const { return lowest_ranks_.top(); }
 
@@ -68,7 +164,7 @@ public:
         size_t row_count = 0;
         int64_t threshold = lowest_ranks_.top();
         for (size_t index = 0; index < batch_.GetRowCount(); ++index) {
-            const int64_t rank = keys.IsNull(index) ? null_rank_ : ComputeRank(keys.values[index]);
+            const int64_t rank = ComputeRank(keys, index);
             if (rank <= threshold) {
                 passed_ranks_[row_count] = rank;
                 indexes[row_count++] = index;
@@ -83,18 +179,8 @@ public:
     }
 
 private:
-    [[nodiscard]] int64_t ComputeRank(int64_t word) const {
-        if (is_double_) {
-            word = static_cast<int64_t>(duckdb::Radix::EncodeDouble(std::bit_cast<double>(word)) / 2);
-        }
-        return word ^ inversion_mask_;
-    }
-
     ScanBatch& batch_;
     Slot slot_;
-    int64_t inversion_mask_;
-    int64_t null_rank_;
-    bool is_double_;
     std::priority_queue<int64_t> lowest_ranks_;
     VectorArray<int64_t> passed_ranks_{};
 };
@@ -223,8 +309,7 @@ void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n)
         return;
     }
     const duckdb::Expression& key = *top_n.orders[0].expression;
-    if (!IsVolatile(key) &&
-        (IsIntegerOrdered(key.return_type) || key.return_type.id() == duckdb::LogicalTypeId::DOUBLE)) {
+    if (RankCoder::SupportsKey(key)) {
         CountFastPathUse("top_n_threshold");
         const Slot slot = pipeline.AddExpression(key);
         const auto predicate = std::make_shared<ThresholdPredicate>(pipeline.GetBatch(), slot, top_n.orders[0],
@@ -240,6 +325,33 @@ void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n)
                                                 std::bind_front(&ThresholdPredicate::GetThreshold, predicate));
         }
     }
+}
+
+void FuseRankThreshold(ScanPipeline& pipeline, duckdb::LogicalOperator& filter) {
+    const auto limit = staging::FindRankLimit(filter);
+    const auto& cluster_column_ids = pipeline.GetTask().scan.table().cluster_column_ids();
+    if (!limit || cluster_column_ids.empty() || PassRunner(pipeline.GetContext()).IsDisabled("rank_threshold")) {
+        return;
+    }
+    const auto& call = filter.children[0]->expressions[0]->Cast<duckdb::BoundWindowExpression>();
+    const auto is_cluster_column = [&](const ExpressionPointer& key) {
+        const auto binding = GetReferencedBinding(*key);
+        return binding && pipeline.GetSlot(*binding) == pipeline.FindScannedColumn(cluster_column_ids[0]);
+    };
+    if (!RankCoder::SupportsKey(*call.orders[0].expression) ||
+        !std::ranges::all_of(call.partitions, IsIntegerOrdered, &duckdb::Expression::return_type) ||
+        std::ranges::none_of(call.partitions, is_cluster_column)) {
+        return;
+    }
+    CountFastPathUse("rank_threshold");
+    std::vector<Slot> partition_slots;
+    for (const ExpressionPointer& key : call.partitions) {
+        partition_slots.push_back(pipeline.AddExpression(*key));
+    }
+    const auto predicate = std::make_shared<PartitionThresholdPredicate>(
+        pipeline.GetBatch(), std::move(partition_slots), pipeline.AddExpression(*call.orders[0].expression),
+        call.orders[0], limit->max_rank);
+    pipeline.AddPredicate(std::bind_front(&PartitionThresholdPredicate::SelectRows, predicate));
 }
 
 }  // namespace splitplan

@@ -10,4 +10,8 @@ namespace splitplan {
 /// Appends a filter on the first sort key of `top_n`, if its type allows it. `top_n` must remain above the pipeline.
 void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n);
 
+/// Does the same for each partition of the window below `filter`, if FindRankLimit matches that and the rows of a
+/// partition are probably adjacent. Both must remain above the pipeline.
+void FuseRankThreshold(ScanPipeline& pipeline, duckdb::LogicalOperator& filter);
+
 }  // namespace splitplan
