@@ -1,12 +1,9 @@
 #include <absl/time/time.h>
 #include <nlohmann/json.hpp>
 
-#include <thread>
-
-#include "base/digest.hpp"
-#include "base/error.hpp"
 #include "cli/client_flags.hpp"
 #include "cli/commands.hpp"
+#include "ingest/view_creation.hpp"
 #include "proto/view.grpc.pb.h"
 #include "proto/view_advice.grpc.pb.h"
 
@@ -17,7 +14,6 @@ using ViewStub = proto::ViewService::Stub;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kProgressInterval(2);
-constexpr int kMaxConsecutiveFailureCount = 5;
 
 struct ViewArguments {
     ClientOptions client;
@@ -54,6 +50,9 @@ nlohmann::ordered_json FormatViews(const proto::ListViewsResponse& response) {
         views.back()["upkeep_read_row_count"] = view.upkeep_read_row_count();
         views.back()["upkeep_written_byte_count"] = view.upkeep_written_byte_count();
         views.back()["object_keys"] = view.object_keys();
+        if (view.has_indexed_column_name()) {
+            views.back()["indexed_column_name"] = view.indexed_column_name();
+        }
         if (view.has_unusable_reason()) {
             views.back()["unusable_reason"] = view.unusable_reason();
         }
@@ -61,60 +60,29 @@ nlohmann::ordered_json FormatViews(const proto::ListViewsResponse& response) {
     return views;
 }
 
-/// Repeats the call after the retryable errors that CallCoordinator does not handle.
-template <typename Method, typename Request>
-auto CallWithRetries(ClusterConnection& connection, Method method, const Request& request) {
-    for (int failure_count = 1;; ++failure_count) {
-        try {
-            return SendCommandRequest(connection, method, request);
-        } catch (const Error& error) {
-            if (!error.IsRetryable() || error.GetCode() == ErrorCode::kUnavailable ||
-                failure_count == kMaxConsecutiveFailureCount) {
-                throw;
-            }
-        }
-        std::this_thread::sleep_for(std::chrono::seconds(failure_count - 1));
-    }
-}
-
-/// Returns once the view covers the rows that its table had at the call. Reports progress on standard error.
+/// Reports progress on standard error.
 proto::ViewDescription CreateView(ClusterConnection& connection, const std::string& name, const std::string& query) {
-    proto::CreateViewRequest creation;
-    creation.set_name(name);
-    creation.set_query(query);
-    CallWithRetries(connection, &ViewStub::CreateView, creation);
-
-    proto::BuildViewRequest build;
-    build.set_name(name);
-    try {
-        for (auto report_time = Clock::now() + kProgressInterval;;) {
-            const proto::BuildViewResponse progress = CallWithRetries(connection, &ViewStub::BuildView, build);
-            const proto::ViewDescription& view = progress.view();
-            if (progress.is_complete()) {
-                return view;
-            }
-            build.set_last_segment_id(progress.last_segment_id());
-            if (Clock::now() >= report_time) {
-                std::cerr << std::format("{}: {} of {} rows covered by {} segments\n", name, view.covered_row_count(),
-                                         view.table_row_count(), view.segment_count());
-                report_time = Clock::now() + kProgressInterval;
-            }
+    proto::CreateViewRequest request;
+    request.set_name(name);
+    request.set_query(query);
+    auto report_time = Clock::now() + kProgressInterval;
+    const auto report_progress = [&](const proto::ViewDescription& view) {
+        if (Clock::now() >= report_time) {
+            std::cerr << std::format("{}: {} of {} rows covered by {} segments\n", name, view.covered_row_count(),
+                                     view.table_row_count(), view.segment_count());
+            report_time = Clock::now() + kProgressInterval;
         }
-    } catch (const Error& error) {
-        if (error.GetCode() == ErrorCode::kTableNotFound) {
-            throw;
-        }
-        throw Error(error.GetCode(),
-                    "materialized view \"{}\" is incomplete until you repeat the command or drop it: {}", name,
-                    error.GetMessage());
-    }
+    };
+    return CreateAndBuildView(connection, request, {.report_progress = report_progress});
 }
 
 void RunSuggest(const ViewArguments& arguments) {
     proto::SuggestViewsRequest request;
     request.set_budget_percent(arguments.budget_percent);
     CommandConnection connection(arguments.client);
-    const auto response = CallWithRetries(connection, &proto::ViewAdviceService::Stub::SuggestViews, request);
+    proto::SuggestViewsResponse response;
+    CallWithRetries(
+        [&] { response = CallCoordinator(connection, &proto::ViewAdviceService::Stub::SuggestViews, request); });
     auto proposals = nlohmann::ordered_json::array();
     for (const proto::ViewProposal& proposal : response.proposals()) {
         proposals.push_back({{"name", proposal.name()},
@@ -138,12 +106,8 @@ void RunSuggest(const ViewArguments& arguments) {
 }
 
 void RunDrop(const ViewArguments& arguments) {
-    proto::DropViewRequest request;
-    request.set_name(arguments.name);
-    request.set_batch_id(GenerateRandomId());
     CommandConnection connection(arguments.client);
-    const uint64_t snapshot_id = CallWithLease(connection, &ViewStub::DropView, request).snapshot_id();
-    std::cout << nlohmann::json{{"snapshot_id", snapshot_id}} << '\n';
+    std::cout << nlohmann::json{{"snapshot_id", DropNamedView(connection, arguments.name)}} << '\n';
 }
 
 }  // namespace

@@ -17,6 +17,7 @@
 #include "query/run_query.hpp"
 #include "storage/deletion_vector.hpp"
 #include "storage/fault_point.hpp"
+#include "views/index/key_index_lookup.hpp"
 #include "write/sql/sql_writer.hpp"
 
 namespace splitplan {
@@ -278,12 +279,28 @@ private:
             planned = environment_.planner.PlanQuery(start, uploads, scans, worker_count, observed_row_counts);
             query.stage_segments = SelectStageSegments(planned.plan, uploads, scans);
         });
+        query.plan = std::move(planned.plan);
+        try {
+            if (!start.skips_views()) {
+                views::PruneByKeyIndexes({.resources = environment_.resources,
+                                          .scans = scans,
+                                          .uploads = uploads,
+                                          .check_cancellation = check_cancellation,
+                                          .decisions = planned.view_decisions,
+                                          .shapes = planned.redacted_plan.scan_shapes},
+                                         query);
+            }
+        } catch (const Error& error) {
+            if (!scans.DisableViewsAfterDamage(error)) {
+                throw;
+            }
+            return PlanStages(uploads, start, scans, observed_row_counts);
+        }
         if (!result_) {
             redacted_plan_ = std::move(planned.redacted_plan);
             view_decisions_ = std::move(planned.view_decisions);
             pass_trace_ = std::move(planned.pass_trace);
         }
-        query.plan = std::move(planned.plan);
         query.output_mergers = std::move(planned.output_mergers);
         return {.query = std::move(query),
                 .result_types = std::move(planned.result_types),

@@ -36,6 +36,7 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "join_distinct_keys",
     "restrict_top_n_scans",
     // views
+    "key_indexes",
     "use_materialized_views",
     "view_coalesce",
     "view_counts_without_nulls",
@@ -48,7 +49,6 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "add_rank_filters",
     "choose_build_sides",
     "radix_joins",
-    "filter_shuffle_joins",
     "rank_threshold",
     "replace_windows",
     "split_distinct_counts",

@@ -16,6 +16,14 @@ uint64_t MeasureGap(const Interval& lower, const Interval& upper) {
 }
 
 std::vector<Interval> DecodeIntervals(const proto::ColumnRange& range) {
+    if (!range.values().empty()) {
+        std::vector<Interval> points;
+        for (const proto::Bound& value : range.values()) {
+            const auto point = DecodeBound(value);
+            points.push_back(point ? Interval{.begin = *point, .end = GetSuccessor(*point)} : Interval());
+        }
+        return points;
+    }
     std::vector<Interval> intervals{{.begin = DecodeBound(range.minimum()).value_or(NegativeInfinity())}};
     for (int index = 0; index + 1 < range.gaps_size(); index += 2) {
         intervals.back().end = range.gaps(index);
@@ -134,6 +142,14 @@ proto::ColumnRange ValueSet::EncodeRange(uint32_t column_id) const {
         if (MeasureGap(intervals_[index - 1], intervals_[index]) > 0) {
             range.add_gaps(std::get<int64_t>(intervals_[index - 1].end));
             range.add_gaps(std::get<int64_t>(intervals_[index].begin) - 1);
+        }
+    }
+    const auto is_one_string = [](const Interval& interval) {
+        return std::holds_alternative<std::string>(interval.begin) && interval.end == GetSuccessor(interval.begin);
+    };
+    if (intervals_.size() > 1 && std::ranges::all_of(intervals_, is_one_string)) {
+        for (const Interval& interval : intervals_) {
+            range.add_values()->set_text(std::get<std::string>(interval.begin));
         }
     }
     return range;

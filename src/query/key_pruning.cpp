@@ -47,19 +47,23 @@ bool ContainsKey(const proto::ColumnRange& range, const std::vector<Point>& keys
 
 }  // namespace
 
-void PruneByUploadedKeys(const proto::Stage& stage, const QueryUploads& uploads, SegmentCover& segments) {
+std::optional<std::vector<Point>> ReadUploadedKeys(const proto::Stage& stage, const proto::KeyFilter& filter,
+                                                   const QueryUploads& uploads, uint64_t max_key_count) {
     const auto& columns = stage.scan().table().columns();
+    const auto input = std::ranges::find(stage.inputs(), filter.input_id(), &proto::StageInput::input_id);
+    const auto column = std::ranges::find(columns, filter.column_id(), &proto::ColumnSchema::column_id);
+    if (input == stage.inputs().end() || !input->has_upload_digest() || column == columns.end()) {
+        return std::nullopt;
+    }
+    const auto types = DeserializeTypes(input->column_types());
+    return AreTypesComparable(types[filter.input_column_index()], column->type())
+               ? ReadKeys(uploads, filter, types, max_key_count)
+               : std::nullopt;
+}
+
+void PruneByUploadedKeys(const proto::Stage& stage, const QueryUploads& uploads, SegmentCover& segments) {
     for (const proto::KeyFilter& filter : stage.scan().key_filters()) {
-        const auto input = std::ranges::find(stage.inputs(), filter.input_id(), &proto::StageInput::input_id);
-        const auto column = std::ranges::find(columns, filter.column_id(), &proto::ColumnSchema::column_id);
-        if (input == stage.inputs().end() || !input->has_upload_digest() || column == columns.end()) {
-            continue;
-        }
-        const auto types = DeserializeTypes(input->column_types());
-        if (!AreTypesComparable(types[filter.input_column_index()], column->type())) {
-            continue;
-        }
-        if (auto keys = ReadKeys(uploads, filter, types, segments.GetSegmentCount())) {
+        if (auto keys = ReadUploadedKeys(stage, filter, uploads, segments.GetSegmentCount())) {
             segments.AddFilter([column_id = filter.column_id(), keys = std::move(*keys)](const ColumnRanges& ranges) {
                 return ContainsKey(GetRange(ranges, column_id), keys);
             });

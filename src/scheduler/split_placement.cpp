@@ -114,10 +114,13 @@ std::vector<RowGroupReference> ListRowGroups(const SegmentList& segments) {
     for (const proto::Segment& segment : segments) {
         uint32_t index = 0;
         for (const uint32_t row_count : segment.row_group_row_counts()) {
-            row_groups.push_back({.segment = &segment,
-                                  .row_group_index = index,
-                                  .row_count = row_count,
-                                  .placement_hash = ComputeChecksum(segment.object_key(), index)});
+            if (segment.selected_row_groups().empty() ||
+                std::ranges::binary_search(segment.selected_row_groups(), index)) {
+                row_groups.push_back({.segment = &segment,
+                                      .row_group_index = index,
+                                      .row_count = row_count,
+                                      .placement_hash = ComputeChecksum(segment.object_key(), index)});
+            }
             ++index;
         }
     }

@@ -13,6 +13,7 @@
 #include "plan/column_references.hpp"
 #include "plan/expression_identity.hpp"
 #include "plan/sql_quoting.hpp"
+#include "views/index/key_index_definition.hpp"
 #include "views/view_statement.hpp"
 
 namespace splitplan::views {
@@ -56,12 +57,15 @@ public:
             duckdb::LogicalFilter::SplitPredicates(view_.predicates);
             where_sql = " WHERE " + condition;
         }
-        if (statement_.IsAggregation(context_)) {
+        if (select.select_list.front()->alias == kKeyHashName) {
+            AnalyzeKeyIndex();
+        } else if (statement_.IsAggregation(context_)) {
             AnalyzeAggregation();
         } else {
             AnalyzeRows();
         }
-        view_.period = FindPeriod();
+        // A lookup reads one row group of each part, so a part of an index should span many days.
+        view_.period = view_.kind != ViewKind::kKeyIndex ? FindPeriod() : std::nullopt;
         // Release 0.1.0 decoded an order key's column from its sort key, which has no -0.0.
         const auto is_lossless = [](const auto& order) { return HasBinaryEquality(order.expression->return_type); };
         view_.has_meaning_of_first_release =
@@ -217,6 +221,33 @@ private:
             ids, [&](uint32_t id) { return !IsTimeType(view_.keys[id - 1].expression->return_type); });
         if (first != ids.end()) {
             std::rotate(ids.begin(), first, first + 1);
+        }
+    }
+
+    /// Accepts only the queries that have the meaning of one from MakeKeyIndexQuery, because scans rely on it.
+    void AnalyzeKeyIndex() {
+        const duckdb::SelectNode& select = statement_.GetSelect();
+        const auto require_form = [](bool holds) {
+            RequireViewProperty(holds, kKeyHashName, "is reserved for the queries of CREATE INDEX");
+        };
+        require_form(!select.where_clause && !select.qualify && !statement_.IsAggregation(context_));
+        view_.kind = ViewKind::kKeyIndex;
+        for (const auto& item : select.select_list) {
+            AddKey(item->ToString());
+        }
+        const BindingList hashed_columns = ListReferences(*view_.keys[0].expression);
+        view_.key_column_id = hashed_columns[0].column_index;
+        const auto column = std::ranges::find(table_.columns(), view_.key_column_id, &proto::ColumnSchema::column_id);
+        const duckdb::LogicalType type = duckdb::TransformStringToLogicalType(column->type());
+        require_form(IsIndexableType(type) &&
+                     AreIdentical(*view_.keys[0].expression, *BindExpression(FormatKeyHash(column->name(), type))));
+        view_.part_schema.add_cluster_column_ids(
+            AddPartColumn(std::string(kKeyHashName), duckdb::LogicalType::BIGINT, key_sqls_[0]));
+        for (size_t index = 1; index < view_.keys.size(); ++index) {
+            const auto& [locator, grain] = view_.keys[index];
+            require_form(GetReferencedBinding(*locator) && grain.value_or(TimeGrain::kDay) == TimeGrain::kDay &&
+                         (IsIndexableType(locator->return_type) || IsTimeType(locator->return_type)));
+            AddPartColumn("", locator->return_type, key_sqls_[index]);
         }
     }
 

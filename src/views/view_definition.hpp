@@ -20,6 +20,7 @@ enum class ViewKind : uint8_t {
     kProjection,  ///< One row for each base row that passes the filter.
     kAggregate,   ///< Rows of keys and mergeable states. Several rows can have the same keys.
     kTopRows,     ///< At least the first `row_limit` base rows of each group.
+    kKeyIndex,  ///< At least one row of keys for each base row. The first key is a hash; see key_index_definition.hpp.
 };
 
 /// A key of the view's groups: `expression`, or with a `grain` the start of the period that contains that column.
@@ -51,6 +52,7 @@ struct ViewDefinition {
     ExpressionList values;      ///< The other columns of a part: aggregate calls, or expressions over one row.
     std::vector<duckdb::BoundOrderByNode> orders;  ///< Of a kTopRows view.
     uint64_t row_limit = 0;                        ///< Of a kTopRows view.
+    uint32_t key_column_id = 0;                    ///< Of a kKeyIndex view: the indexed base column.
 
     std::string build_query;      ///< Use MakeBuildSql.
     std::string unreduced_query;  ///< Like `build_query`, without the row limit. Only for a kTopRows view.

@@ -4,6 +4,7 @@
 #include "rpc/status.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/segment_tree.hpp"
+#include "views/index/key_index_definition.hpp"
 #include "views/maintenance/view_tasks.hpp"
 #include "views/maintenance/view_update.hpp"
 #include "write/maintenance.hpp"
@@ -42,6 +43,11 @@ proto::ViewDescription DescribeView(ManifestStore& manifests, const PinnedSnapsh
     description.set_upkeep_written_byte_count(view->upkeep_written_byte_count());
     if (const views::AvailableView resolved = ResolveView(*view, table->schema()); !resolved.definition) {
         description.set_unusable_reason(resolved.unusable_reason);
+    } else if (resolved.definition->kind == views::ViewKind::kKeyIndex) {
+        description.set_indexed_column_name(std::ranges::find(table->schema().columns(),
+                                                              resolved.definition->key_column_id,
+                                                              &proto::ColumnSchema::column_id)
+                                                ->name());
     }
     return description;
 }
@@ -82,23 +88,29 @@ grpc::Status ViewService::CreateView(grpc::ServerContext* context, const proto::
                         "the view's name has {} bytes and its query {}; they must have 1 to {} and at most {}",
                         name.size(), request->query().size(), kMaxNameBytes, kMaxQueryBytes);
         }
-        const std::string table_name = views::FindBaseTableName(request->query());
+        const std::string table_name =
+            request->has_key_index() ? request->key_index().table_name() : views::FindBaseTableName(request->query());
         principal.RequireTableGrant(table_name);
         if (database_.GetWritableFormatVersion() < 2) {
             throw Error(ErrorCode::kVersionMismatch, "materialized views need format_version=2; upgrade every node");
         }
         const SnapshotPointer head = database_.PinHead();
+        const proto::TableState& table = head->GetTable(table_name);
+        const std::string query = request->has_key_index()
+                                      ? views::MakeKeyIndexQuery(table.schema(), request->key_index().column_name())
+                                      : request->query();
         if (const auto existing = FindView(*head, name); !existing) {
-            const proto::TableState& table = head->GetTable(table_name);
-            const TableChange change{
-                .operation = TableOperation::kCreateView,
-                .table = table.schema(),
-                .view = DefineBuildableView(name, request->query(), table, RewriteClient(workers_, context))};
+            const TableChange change{.operation = TableOperation::kCreateView,
+                                     .table = table.schema(),
+                                     .view = DefineBuildableView(name, query, table, RewriteClient(workers_, context))};
+            if (views::IsKeyIndex(change.view) && database_.GetWritableFormatVersion() < 4) {
+                throw Error(ErrorCode::kVersionMismatch, "key indexes need format_version=4; upgrade every node");
+            }
             CheckLeaseOwner(database_.GetCatalog(), request->lease_id(), principal);
             ReachFaultPoint("view.before_definition");
             committer_.CommitChange({.lease_id = request->lease_id(), .batch_id = "view-" + GenerateRandomId()},
                                     change);
-        } else if (existing->view->query() != request->query()) {
+        } else if (existing->view->query() != query) {
             throw Error(ErrorCode::kInvalidArgument,
                         "materialized view \"{}\" already exists with another query; drop it or choose another name",
                         name);

@@ -56,7 +56,7 @@ def test_stock_shell_attaches_through_the_environment(cluster, table):
         ("PRAGMA disable_optimizer; FROM wh.{table}", "UNSUPPORTED"),
         ("INSERT INTO wh.{table} FROM wh.{table} RETURNING id", "UNSUPPORTED"),
         ("ALTER TABLE wh.{table} ALTER id SET NOT NULL", "UNSUPPORTED"),
-        ("CREATE INDEX by_id ON wh.{table} (id)", "UNSUPPORTED"),
+        ("CREATE UNIQUE INDEX by_id ON wh.{table} (id)", "UNSUPPORTED"),
         ("CREATE TABLE wh.other (id INTEGER PRIMARY KEY)", "UNSUPPORTED"),
         ("CREATE VIEW wh.other AS SELECT 1", "UNSUPPORTED"),
         ("CREATE SCHEMA wh.other", "UNSUPPORTED"),

@@ -23,6 +23,7 @@ QUERY_FAST_PATH_NAMES = [
 ]
 # Those of fuzzer.views, sorted.
 VIEW_FAST_PATH_NAMES = [
+    "key_indexes",
     "view_coalesce",
     "view_counts_without_nulls",
     "view_date_bounds",

@@ -78,6 +78,7 @@ class ViewFuzzer:
         self.uses_result_cache = self.random.random() < 0.5
         self.client = cluster.connect_client(uses_result_cache=self.uses_result_cache, threads=1)
         self.execute_on_both(f"CREATE TABLE plan AS {render_local_rows(seed)}")
+        self.lookup_random = random.Random(f"{seed}/lookups")
 
     def execute_on_both(self, sql):
         self.client.execute(sql)
@@ -189,6 +190,22 @@ class ViewFuzzer:
         names, self.last_query_id = names if query_id != self.last_query_id else "", query_id
         return [name for name in names.split(",") if name]
 
+    def run_lookups(self):
+        """An index can lag, because only the background covers later rows."""
+        column, keys = self.lookup_random.choice(
+            [("id", range(self.next_id + 9)), ("quantity", range(-50, 170)), ("status", ["sold", "Sold", "", "none"])]
+        )
+        self.client.execute(f"CREATE INDEX IF NOT EXISTS by_{column} ON wh.facts ({column})")
+        for key_count in (1, 3, 9):
+            literals = [repr(key) for key in self.lookup_random.choices(keys, k=key_count)]
+            local_keys = f"(SELECT unnest([{', '.join(literals)}, NULL]) AS key) k"
+            for clause in (f"WHERE {column} IN ({', '.join(literals)})", f"JOIN {local_keys} ON key = {column}"):
+                sql = f"SELECT id, store, amount FROM wh.facts {clause}"
+                try:
+                    self.outcomes["used a key index"] += f"by_{column}" in self.compare_results(sql, sql)
+                except (AssertionError, duckdb.Error) as error:
+                    self.failures.append(f"seed={self.seed} change={self.change_count} {str(error)[:300]}\n {sql}")
+
     def run_query(self):
         views, facts, reference_facts = list(self.views.values()), "wh.facts f", "wh.facts f"
         snapshot_ids = [snapshot_id for snapshot_id, past_views in self.snapshots.items() if past_views]
@@ -232,6 +249,7 @@ def run_seed(seed, change_count, query_count):
                 fuzzer.execute_on_both(f"SET TimeZone = '{fuzzer.random.choice(['UTC', 'UTC', *TIME_ZONES])}'")
                 for _ in range(query_count):
                     fuzzer.run_query()
+                fuzzer.run_lookups()
             fuzzer.outcomes += count_fast_path_uses(cluster)
     return fuzzer.outcomes, fuzzer.failures
 

@@ -3,11 +3,13 @@
 #include <duckdb/main/attached_database.hpp>
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/parser/parsed_data/attach_info.hpp>
+#include <duckdb/parser/statement/create_statement.hpp>
 #include <duckdb/storage/database_size.hpp>
 #include <duckdb/storage/storage_extension.hpp>
 
 #include "base/error.hpp"
 #include "extension/catalog/attach_options.hpp"
+#include "extension/catalog/index_statements.hpp"
 #include "extension/catalog/remote_schema_entry.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/client/catalog_traffic.hpp"
@@ -149,6 +151,12 @@ void RemoteCatalog::ScanSchemas(duckdb::ClientContext& context,
 }
 
 duckdb::DatabaseSize RemoteCatalog::GetDatabaseSize(duckdb::ClientContext& context) { return {}; }
+
+duckdb::unique_ptr<duckdb::LogicalOperator> RemoteCatalog::BindCreateIndex(
+    duckdb::Binder& binder, duckdb::CreateStatement& statement, duckdb::TableCatalogEntry& table,
+    duckdb::unique_ptr<duckdb::LogicalOperator> /*plan*/) {
+    return BindIndexCreation(binder, statement.info->Cast<duckdb::CreateIndexInfo>(), table);
+}
 
 void RegisterRemoteCatalog(duckdb::DatabaseInstance& database) {
     auto extension = duckdb::make_uniq<duckdb::StorageExtension>();

@@ -70,9 +70,7 @@ public:
     }
     duckdb::unique_ptr<duckdb::LogicalOperator> BindCreateIndex(
         duckdb::Binder& binder, duckdb::CreateStatement& statement, duckdb::TableCatalogEntry& table,
-        duckdb::unique_ptr<duckdb::LogicalOperator> plan) override {
-        RefuseWrite(*this, "CREATE INDEX");
-    }
+        duckdb::unique_ptr<duckdb::LogicalOperator> plan) override;
     using Catalog::PlanDelete;
     duckdb::PhysicalOperator& PlanDelete(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,
                                          duckdb::LogicalDelete& node, duckdb::PhysicalOperator& plan) override {

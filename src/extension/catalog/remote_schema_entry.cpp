@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "extension/catalog/binder_errors.hpp"
+#include "extension/catalog/index_statements.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/write/definition_statements.hpp"
 #include "extension/write/transaction_writes.hpp"
@@ -70,6 +71,10 @@ public:
     using SchemaCatalogEntry::SchemaCatalogEntry;
 
     OptionalEntry LookupEntry(CatalogTransaction transaction, const duckdb::EntryLookupInfo& lookup) override {
+        if (lookup.GetCatalogType() == duckdb::CatalogType::INDEX_ENTRY) {
+            return CallWithDuckDbErrors(
+                [&] { return FindRemoteIndex(transaction.GetContext(), *this, lookup.GetEntryName()); });
+        }
         if (lookup.GetCatalogType() != duckdb::CatalogType::TABLE_ENTRY) {
             return nullptr;
         }
@@ -145,6 +150,9 @@ public:
         RefuseWrite(catalog, "CREATE INDEX");
     }
     void DropEntry(duckdb::ClientContext& context, duckdb::DropInfo& info) override {
+        if (info.type == duckdb::CatalogType::INDEX_ENTRY) {
+            return DropRemoteIndex(context, catalog, info.name);
+        }
         RequireNamedWarehouse(context, catalog, info.name);
         RunDefinition(context, catalog, DescribeDrop(info));
     }

@@ -2,9 +2,13 @@
 
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
+#include <duckdb/parser/keyword_helper.hpp>
 
 #include "base/digest.hpp"
 #include "storage/view_change.hpp"
+#include "views/advice/index_advisor.hpp"
+#include "views/definition_cache.hpp"
+#include "views/index/key_index_definition.hpp"
 #include "views/maintenance/view_backlog.hpp"
 #include "views/maintenance/view_tasks.hpp"
 #include "write/maintenance.hpp"
@@ -13,6 +17,7 @@ namespace splitplan {
 namespace {
 
 constexpr double kDefaultBudgetPercent = 5;
+constexpr double kDefaultIndexBudgetPercent = 20;
 constexpr std::chrono::seconds kDefaultRecurrenceTime = std::chrono::minutes(1);
 constexpr std::chrono::seconds kDefaultUnusedTime = std::chrono::days(8);
 /// A query that reads a view still takes about 2 ms on the workers.
@@ -37,6 +42,9 @@ AutomaticViews::AutomaticViews(const proto::MaintenanceConfig& config, HistorySe
                                const WorkerAccess& workers, JobElection& election)
     : budget_percent_(config.automatic_views().has_budget_percent() ? config.automatic_views().budget_percent()
                                                                     : kDefaultBudgetPercent),
+      index_budget_percent_(config.automatic_views().has_index_budget_percent()
+                                ? config.automatic_views().index_budget_percent()
+                                : kDefaultIndexBudgetPercent),
       min_recurrence_time_(config.automatic_views().has_min_recurrence_seconds()
                                ? std::chrono::seconds(config.automatic_views().min_recurrence_seconds())
                                : kDefaultRecurrenceTime),
@@ -132,7 +140,7 @@ void AutomaticViews::UpdateTable(const Snapshot& head, const proto::TableState& 
         .commits_per_second = progress.commits_per_second};
     std::vector<views::ViewCandidate> descriptions = table_advisor.DescribeViews(table);
     for (int index = 0; index < table.views_size(); ++index) {
-        descriptions[index].is_replaceable = table.views(index).is_automatic();
+        descriptions[index].is_replaceable = table.views(index).is_automatic() && !descriptions[index].is_key_index;
     }
     const double growth = static_cast<double>(table.root().row_count()) / statistics.row_count;
     views::SelectionPolicy policy{.budget_bytes = statistics.byte_count * growth * budget_percent_ / 100,
@@ -144,6 +152,7 @@ void AutomaticViews::UpdateTable(const Snapshot& head, const proto::TableState& 
         table.root().row_count() == 0) {
         return;
     }
+    CreateViews(table, UpdateIndexes(table, descriptions, workload, policy, table_advisor), table_advisor);
     policy.budget_bytes *= kSelectedBudgetFraction;
     const views::ViewAdvisor advisor(workload, descriptions, policy);
     CreateViews(
@@ -195,6 +204,50 @@ bool AutomaticViews::DropObsoleteViews(const proto::TableState& table,
         DropView(table, view_id, "the views exceed their budget");
     }
     return !excess_view_ids.empty();
+}
+
+views::ViewSelection AutomaticViews::UpdateIndexes(const proto::TableState& table,
+                                                   const std::vector<views::ViewCandidate>& descriptions,
+                                                   const views::TableWorkload& workload,
+                                                   const views::SelectionPolicy& policy, TableAdvisor& table_advisor) {
+    const double bytes_per_row = views::EstimateIndexBytes(workload.table) / workload.table.row_count;
+    double free_bytes = policy.budget_bytes / budget_percent_ * index_budget_percent_;
+    std::set<uint32_t> indexed_column_ids;
+    for (int index = 0; index < table.views_size(); ++index) {
+        const proto::ViewState& view = table.views(index);
+        if (!descriptions[index].is_key_index) {
+            continue;
+        }
+        indexed_column_ids.insert(GetViewDefinition(view, table.schema())->key_column_id);
+        if (view.is_automatic()) {
+            free_bytes -= descriptions[index].byte_count +
+                          (bytes_per_row * static_cast<double>(view.uncovered_root().row_count()));
+            if (free_bytes < 0) {
+                table_advisor.RejectView(descriptions[index]);
+                DropView(table, view.schema().table_id(), "the indexes exceed their budget");
+                return {};
+            }
+        }
+    }
+    if (bytes_per_row * static_cast<double>(table.root().row_count()) > free_bytes) {
+        return {};
+    }
+    for (const views::IndexChoice& choice : views::ListRepaidIndexes(workload, policy)) {
+        const auto column = std::ranges::find(table.schema().columns(), choice.column, [](const auto& column) {
+            return duckdb::KeywordHelper::WriteOptionallyQuoted(column.name());
+        });
+        if (column == table.schema().columns().end() || indexed_column_ids.contains(column->column_id()) ||
+            !views::IsIndexableType(duckdb::TransformStringToLogicalType(column->type()))) {
+            continue;
+        }
+        views::ViewCandidate index{.query = views::MakeKeyIndexQuery(table.schema(), column->name()),
+                                   .is_key_index = true};
+        index.shape.set_table_name(table.schema().name());
+        if (!table_advisor.IsRejected(index.query)) {
+            return {.added_views = {{.candidate = std::move(index), .scan_count = choice.scan_count}}};
+        }
+    }
+    return {};
 }
 
 void AutomaticViews::CreateViews(const proto::TableState& table, const views::ViewSelection& selection,

@@ -46,12 +46,18 @@ private:
     bool DropObsoleteViews(const proto::TableState& table, const std::vector<views::ViewCandidate>& descriptions,
                            const views::ViewAdvisor& advisor, const proto::WorkloadTotals& totals,
                            TableAdvisor& table_advisor);
+    /// Returns the index to add, if one pays and fits in the budget, or drops one if they exceed it.
+    views::ViewSelection UpdateIndexes(const proto::TableState& table,
+                                       const std::vector<views::ViewCandidate>& descriptions,
+                                       const views::TableWorkload& workload, const views::SelectionPolicy& policy,
+                                       TableAdvisor& table_advisor);
     void CreateViews(const proto::TableState& table, const views::ViewSelection& selection,
                      TableAdvisor& table_advisor);
     void DropView(const proto::TableState& table, uint64_t view_id, std::string_view reason);
     void CommitChange(const TableChange& change);
 
     double budget_percent_;
+    double index_budget_percent_;
     std::chrono::seconds min_recurrence_time_;
     std::chrono::seconds max_unused_time_;
     double scan_overhead_;

@@ -9,6 +9,7 @@
 
 #include "plan/column_references.hpp"
 #include "plan/expression_identity.hpp"
+#include "views/index/key_index_definition.hpp"
 #include "views/matching/aggregate_rollup.hpp"
 #include "views/matching/key_set.hpp"
 #include "views/matching/predicate_implication.hpp"
@@ -287,6 +288,43 @@ double EstimateIndexSelectivity(const staging::StageBuilder& builder, const Scan
     return has_key_filter ? builder.EstimateKeySelectivity(scan) : 1;
 }
 
+/// Returns the number of keys to which `scan` restricts a column, if an index could read them.
+double CountLookupKeys(const staging::StageBuilder& builder, const LogicalRemoteScan& scan, uint32_t column_id) {
+    double key_count = INFINITY;
+    const auto range = std::ranges::find(scan.ranges, column_id, &proto::ColumnRange::column_id);
+    if (const size_t count = range != scan.ranges.end() ? ListRangeKeys(*range).size() : 0; count > 0) {
+        key_count = static_cast<double>(count);
+    }
+    const auto& uploads = builder.GetOptions().uploads;
+    for (const proto::KeyFilter& filter : scan.key_filters) {
+        const auto upload = std::ranges::find(uploads, filter.input_id(), &proto::Upload::input_id);
+        if (filter.column_id() == column_id && upload != uploads.end()) {
+            key_count = std::min(key_count, static_cast<double>(upload->row_count()));
+        }
+    }
+    return key_count <= kMaxLookupKeyCount ? key_count : INFINITY;
+}
+
+/// An index helps if most row groups of the scan lack all of the keys.
+void AddLookupColumns(const staging::StageBuilder& builder, LogicalRemoteScan& scan, proto::ScanShape& shape) {
+    constexpr double kMinRowsPerMatch = 2 << 20;
+    constexpr double kMinAcceptedMatchCount = 16;
+    const auto row_count = static_cast<double>(scan.estimated_cardinality);
+    for (size_t index = 0; index < scan.column_ids.size(); ++index) {
+        const uint32_t column_id = scan.column_ids[index];
+        const double key_count = CountLookupKeys(builder, scan, column_id);
+        if (std::isinf(key_count) || !IsIndexableType(scan.column_types[index]) ||
+            (!scan.table.cluster_column_ids().empty() && scan.table.cluster_column_ids(0) == column_id)) {
+            continue;
+        }
+        const double distinct_count = builder.GetColumnCounts(scan, column_id).distinct_count;
+        if (std::isfinite(distinct_count) && key_count * row_count / std::max(1.0, distinct_count) <=
+                                                 std::max(kMinAcceptedMatchCount, row_count / kMinRowsPerMatch)) {
+            shape.add_lookup_columns(FormatColumn(scan.table, column_id));
+        }
+    }
+}
+
 }  // namespace
 
 void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder, OperatorPointer& plan) {
@@ -306,20 +344,28 @@ void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder
         proto::ScanShape& shape = shapes->emplace_back(ShapeBuilder(rules, use).BuildShape()).shape;
         shape.set_row_count(scan->estimated_cardinality);
         shape.set_key_selectivity(static_cast<float>(EstimateIndexSelectivity(builder, use)));
+        AddLookupColumns(builder, *scan, shape);
     });
+}
+
+void RecordViewUse(std::vector<RedactedShape>& shapes, uint64_t view_id) {
+    shapes.resize(std::max<size_t>(shapes.size(), 1));
+    shapes.front().shape.add_view_ids(view_id);
 }
 
 void RecordViewUses(const ViewOptions& options, OperatorPointer& plan) {
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
         if (scan != nullptr && scan->view_id && options.shapes != nullptr) {
-            options.shapes->resize(std::max<size_t>(options.shapes->size(), 1));
-            options.shapes->front().shape.add_view_ids(*scan->view_id);
+            RecordViewUse(*options.shapes, *scan->view_id);
         }
     });
 }
 
 std::optional<proto::ScanShape> FindViewShape(const ViewDefinition& view, const proto::TableSchema& table) {
+    if (view.kind == ViewKind::kKeyIndex) {
+        return std::nullopt;
+    }
     proto::ScanShape shape;
     shape.set_table_name(table.name());
     for (const auto& predicate : view.predicates) {

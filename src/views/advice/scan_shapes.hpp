@@ -10,6 +10,9 @@ namespace splitplan::views {
 /// Fills ViewOptions::shapes. Requires the ranges, row counts and key filters of the scans.
 void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder, OperatorPointer& plan);
 
+/// Adds `view_id` to the first of `shapes`.
+void RecordViewUse(std::vector<RedactedShape>& shapes, uint64_t view_id);
+
 /// Adds the views that `plan` reads to the first of ViewOptions::shapes.
 void RecordViewUses(const ViewOptions& options, OperatorPointer& plan);
 

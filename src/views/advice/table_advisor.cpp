@@ -141,6 +141,7 @@ std::vector<ViewCandidate> TableAdvisor::DescribeViews(const proto::TableState& 
             static_cast<double>(table.root().row_count() - view.uncovered_root().row_count());
         ViewCandidate& description = descriptions.emplace_back(
             ViewCandidate{.query = view.query(), .byte_count = size.byte_count, .view_id = view.schema().table_id()});
+        description.is_key_index = definition && definition->kind == views::ViewKind::kKeyIndex;
         if (!shape) {
             continue;
         }
@@ -175,7 +176,7 @@ void TableAdvisor::ApplySize(ViewCandidate& view, SampledSize size) const {
 std::vector<ViewCandidate> TableAdvisor::ListPromisingViews(const proto::TableState& table,
                                                             const views::TableWorkload& workload,
                                                             const views::ViewAdvisor& advisor) const {
-    const auto is_rejected = [&](const std::string& query) { return rejected_queries_.contains(query); };
+    const auto is_rejected = std::bind_front(&TableAdvisor::IsRejected, this);
     std::multimap<double, ViewCandidate, std::greater<>> views_by_score;
     for (ViewCandidate& view : views::ListCandidates(workload, advisor.ListCostlyScans(kMaxSourceCount), is_rejected)) {
         SampledSize size{.row_fraction = view.row_fraction, .value_bytes = kTypicalValueBytes};
@@ -284,9 +285,10 @@ bool TableAdvisor::TryCollectSamples(const RewriteClient& rewrites, std::chrono:
 std::string MakeViewName(const std::string& prefix, const ViewCandidate& view) {
     constexpr size_t kMaxTableNameBytes = 64;
     const std::string& table_name = view.shape.table_name();
-    return std::format("{}{}_{}_{}", prefix, table_name.size() <= kMaxTableNameBytes ? table_name : "table",
-                       absl::AsciiStrToLower(proto::ScanShape::Kind_Name(view.shape.kind())),
-                       absl::BytesToHexString(ComputeDigest(view.query).substr(0, 4)));
+    return std::format(
+        "{}{}_{}_{}", prefix, table_name.size() <= kMaxTableNameBytes ? table_name : "table",
+        view.is_key_index ? "index" : absl::AsciiStrToLower(proto::ScanShape::Kind_Name(view.shape.kind())),
+        absl::BytesToHexString(ComputeDigest(view.query).substr(0, 4)));
 }
 
 ShapesByTableId GroupShapesByTable(const proto::WorkloadTotals& totals) {

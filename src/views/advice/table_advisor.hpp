@@ -28,6 +28,7 @@ public:
         std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::time_point::max());
     /// Keeps `view` from being selected again.
     void RejectView(const views::ViewCandidate& view) { rejected_queries_.insert(view.query); }
+    [[nodiscard]] bool IsRejected(const std::string& query) const { return rejected_queries_.contains(query); }
     /// Replaces the sampled size of views with the rows of `view` by its own.
     void RecordSize(const views::ViewCandidate& view);
 

@@ -32,6 +32,7 @@ std::vector<ScanGroup> ListScanGroups(std::vector<proto::ShapeTotal> totals, con
                         .row_count = row_count,
                         .base_cost = read_row_count * std::max(1, total.shape().columns_size()),
                         .max_row_count = static_cast<double>(total.max_row_count()),
+                        .selected_row_count = std::min(row_count, total.selected_row_count() / total.scan_count()),
                         .first_age_seconds = get_age_seconds(total.first_time_microseconds()),
                         .last_age_seconds = get_age_seconds(total.last_time_microseconds())};
         for (const double count : total.unaligned_bound_counts()) {
@@ -39,8 +40,10 @@ std::vector<ScanGroup> ListScanGroups(std::vector<proto::ShapeTotal> totals, con
         }
         groups.push_back(std::move(group));
     }
-    std::ranges::stable_sort(groups, std::greater(),
-                             [](const ScanGroup& group) { return group.scan_count * group.base_cost; });
+    std::ranges::stable_sort(groups, std::greater(), [](const ScanGroup& group) {
+        // The measured rows of a lookup are only those that match.
+        return group.scan_count * (group.shape.lookup_columns().empty() ? group.base_cost : group.selected_row_count);
+    });
     groups.resize(std::min(groups.size(), kMaxScanGroupCount));
     return groups;
 }

@@ -31,6 +31,7 @@ struct ScanGroup {
     double row_count = 0;  ///< This and the next two are means over the scans.
     double base_cost = 0;  ///< Without views.
     double max_row_count = 0;
+    double selected_row_count = 0;  ///< The mean of the rows that the index of the cluster key selects.
     std::vector<double> unaligned_bound_counts;
     double first_age_seconds = 0;  ///< The time since the first scan.
     double last_age_seconds = 0;

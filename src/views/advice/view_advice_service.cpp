@@ -23,7 +23,7 @@ void AddProposals(Database& database, const RewriteClient& rewrites, const Snaps
                                   .max_view_count = kMaxManualViewCount - static_cast<size_t>(manual_view_count),
                                   .requires_payback = false};
     for (const views::ViewCandidate& view : existing_views) {
-        policy.budget_bytes -= view.byte_count;
+        policy.budget_bytes -= view.is_key_index ? 0 : view.byte_count;
     }
     const views::ViewAdvisor advisor(workload, existing_views, policy);
     const auto selection = table_advisor.SelectViews(rewrites, table, workload, advisor, /*verifies_sizes=*/true);

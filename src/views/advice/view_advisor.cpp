@@ -54,6 +54,17 @@ double ProjectRecurrence(double scan_count) {
 
 }  // namespace
 
+double EstimateNetSaving(const TableWorkload& workload, const SelectionPolicy& policy, const Payback& payback) {
+    const double row_cost = payback.build_cost_per_row;
+    const double upkeep_per_second = (workload.appended_rows_per_second * row_cost * kUpkeepAmplification) +
+                                     (workload.commits_per_second * kCommitOverheadFactor * policy.scan_overhead);
+    // The saving has decayed, so the upkeep of the same period must too.
+    const double mean_lifetime = std::chrono::duration<double>(kTotalsHalfLife).count() / std::numbers::ln2;
+    const double upkeep = upkeep_per_second * -std::expm1(-payback.age_seconds / mean_lifetime) * mean_lifetime;
+    const double build_cost = (workload.table.row_count * row_cost) + (kBuildOverheadFactor * policy.scan_overhead);
+    return (ProjectRecurrence(payback.scan_count) * (payback.saving - upkeep)) - build_cost;
+}
+
 bool CanRepayView(const std::vector<proto::ShapeTotal>& totals, const SelectionPolicy& policy) {
     double scan_count = 0;
     double saving = 0;
@@ -138,15 +149,14 @@ double ViewAdvisor::EstimateBenefit(const ViewCandidate& view, double saving, do
     if (!policy_.requires_payback) {
         return saving;
     }
-    const double row_cost = EstimateRowCost(view);
-    const double upkeep_per_second = (workload_.appended_rows_per_second * row_cost * kUpkeepAmplification) +
-                                     (workload_.commits_per_second * kCommitOverheadFactor * policy_.scan_overhead);
-    // The saving has decayed, so the upkeep of the same period must too.
-    const double mean_lifetime = std::chrono::duration<double>(kTotalsHalfLife).count() / std::numbers::ln2;
-    const double upkeep = upkeep_per_second * -std::expm1(-age_seconds / mean_lifetime) * mean_lifetime;
-    const double build_cost = (workload_.table.row_count * row_cost) + (kBuildOverheadFactor * policy_.scan_overhead);
-    return view.view_id != 0 ? ProjectRecurrence(scan_count) * saving
-                             : (ProjectRecurrence(scan_count) * (saving - upkeep)) - build_cost;
+    if (view.view_id != 0) {
+        return ProjectRecurrence(scan_count) * saving;
+    }
+    return EstimateNetSaving(workload_, policy_,
+                             {.saving = saving,
+                              .scan_count = scan_count,
+                              .age_seconds = age_seconds,
+                              .build_cost_per_row = EstimateRowCost(view)});
 }
 
 SelectedView ViewAdvisor::EvaluateView(ViewList views, const RatedView& view) const {

@@ -32,6 +32,17 @@ struct ViewSelection {
     std::vector<uint64_t> replaced_view_ids;
 };
 
+/// What a new view or index would have saved for the recorded scans, and what it costs.
+struct Payback {
+    double saving = 0;
+    double scan_count = 0;
+    double age_seconds = 0;  ///< Of the first scan.
+    double build_cost_per_row = 0;
+};
+
+/// Returns the saving of the expected future scans, less the build and the upkeep of the same period.
+double EstimateNetSaving(const TableWorkload& workload, const SelectionPolicy& policy, const Payback& payback);
+
 /// Returns false if no view can pay for the scans in `totals`, whatever their table holds.
 bool CanRepayView(const std::vector<proto::ShapeTotal>& totals, const SelectionPolicy& policy);
 

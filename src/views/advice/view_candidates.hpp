@@ -14,6 +14,7 @@ struct ViewCandidate {
     double byte_count = 0;
     uint64_t view_id = 0;         ///< Not 0 if the view exists.
     bool is_replaceable = false;  ///< It exists, and can be dropped to free its share of the budget.
+    bool is_key_index = false;    ///< Indexes have a budget of their own, and only a table name in `shape`.
 };
 
 /// Returns true if the view of the shape `view` is expected to match a scan of the shape `scan`.

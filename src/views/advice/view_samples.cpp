@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.hpp"
-#include "storage/fault_point.hpp"
 #include "storage/view_planner.hpp"
 #include "views/maintenance/view_tasks.hpp"
 
@@ -42,7 +41,6 @@ std::vector<ViewSamples::Result> MeasureViews(Database& database, const RewriteC
                                               const proto::TableState& table,
                                               const std::vector<views::ViewCandidate>& views,
                                               const SegmentGroup& sample) {
-    ReachFaultPoint("view.before_samples");
     ViewTasks tasks(table);
     const SegmentGroups groups = GroupSample(sample, GetMaxPartRowCount(rewrites.CountThreads()));
     for (size_t index = 0; index < views.size(); ++index) {

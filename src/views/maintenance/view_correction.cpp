@@ -78,6 +78,9 @@ public:
     /// Fills the inputs and outputs of the edit. Returns false if the part must be rebuilt.
     bool TryComputeEdit(PartCorrection& correction) const {
         const views::ViewDefinition& definition = *correction.definition;
+        if (definition.kind == views::ViewKind::kKeyIndex) {
+            return true;  // The entries of the deleted rows become false candidates.
+        }
         const proto::TableSchema marked_schema = views::AddDeletionMark(correction.view->schema());
         SegmentGroup rows =
             RunQuery({.input_schema = table_,

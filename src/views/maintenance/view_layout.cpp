@@ -27,7 +27,8 @@ PeriodFinder MakePeriodFinder(const views::ViewDefinition& definition, uint32_t 
 /// A view without a time key shrinks with every merge, so it trades size against the cost of a discarded part.
 uint64_t ChooseMaxLinkedRowCount(const views::ViewDefinition& definition, const proto::TableState& table) {
     constexpr uint64_t kMinLinkedSetCount = 8;
-    return definition.kind == views::ViewKind::kProjection || definition.period
+    return definition.kind == views::ViewKind::kProjection || definition.kind == views::ViewKind::kKeyIndex ||
+                   definition.period
                ? kMaxLinkedBaseRowCount
                : std::max(kMaxLinkedBaseRowCount, table.root().row_count() / kMinLinkedSetCount);
 }

@@ -6,6 +6,22 @@
 
 namespace splitplan {
 
+/// A query whose only source is `segments`.
+struct SegmentQuery {
+    proto::TableSchema schema;
+    std::vector<uint32_t> column_ids;
+    SegmentCover segments;
+    /// Returns the query, given one for the live rows of `segments`.
+    std::function<std::string(duckdb::ClientContext& context, const std::string& rows_sql)> make_sql;
+};
+
+/// Plans `query` in UTC, within the planning limits. The caller sets the query_id and the user.
+StagedQuery PlanSegmentQuery(const QueryResources& resources, const SegmentQuery& query,
+                             const std::function<void()>& check_cancellation);
+
+/// Returns a plan that is run again if it has lost the output of a stage.
+QueryPlan MakeRestartablePlan(StagedQuery staged);
+
 enum class ViewPriority : uint8_t {
     kQuery,       ///< That of a user's query of the same size.
     kBackground,  ///< The workers' share for maintenance.

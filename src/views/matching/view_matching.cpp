@@ -211,7 +211,10 @@ void UseMaterializedViews(const ViewOptions& options, staging::StageBuilder& bui
     // A rewrite can prevent another one below the same aggregate, so the largest scan goes first.
     std::ranges::stable_sort(scans, std::greater(), &LogicalOperator::estimated_cardinality);
     for (LogicalRemoteScan* scan : scans) {
-        const std::vector<AvailableView> views = options.list_views(pruning::DescribeScan(*scan));
+        std::vector<AvailableView> views = options.list_views(pruning::DescribeScan(*scan));
+        std::erase_if(views, [](const AvailableView& view) {
+            return view.definition && view.definition->kind == ViewKind::kKeyIndex;
+        });
         if (views.empty()) {
             continue;
         }
