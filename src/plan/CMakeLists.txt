@@ -3,3 +3,4 @@ target_include_directories(splitplan_plan SYSTEM PUBLIC ${DUCKDB_SOURCE}/extensi
 target_link_libraries(splitplan_plan PRIVATE hwy::hwy)
 # Highway includes it once per instruction set.
 set_source_files_properties(set_encoding.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+target_include_directories(splitplan_plan SYSTEM PRIVATE ${DUCKDB_SOURCE}/third_party/tdigest)

@@ -12,6 +12,7 @@
 #include "plan/aggregate_states.hpp"
 #include "plan/determinism.hpp"
 #include "plan/moments.hpp"
+#include "plan/quantile_digests.hpp"
 #include "plan/value_summaries.hpp"
 
 namespace splitplan {
@@ -66,6 +67,7 @@ MergeRule GetMergeRule(const duckdb::BoundAggregateExpression& aggregate) {
                                                                            {"max_by", kArgMax},
                                                                            {"arg_max_null", kArgMax},
                                                                            {"list", kList},
+                                                                           {kMergeDigestsName, kSameFunction},
                                                                            {kCollectMomentsName, kMoments},
                                                                            {kMergeMomentsName, kSameFunction},
                                                                            {"var_pop", kVariance},
@@ -119,6 +121,9 @@ std::string GetMergeFunctionName(const duckdb::Expression& expression) {
     if (const auto* functions = FindSummaryFunctions(aggregate.function.name)) {
         return functions->merge_name;
     }
+    if (aggregate.function.name == kCollectDigestName) {
+        return kMergeDigestsName;
+    }
     const MergeRule rule = GetMergeRule(aggregate);
     if (rule == MergeRule::kSum || rule == MergeRule::kCount) {
         return "sum";
@@ -159,6 +164,22 @@ ExpressionPointer AggregateDecomposer::MergeAggregateStates(const duckdb::Expres
     }
     merge_arguments.push_back(MakeConstant(source.function.name));
     return AddMerge(kMergeStatesName, std::move(merge_arguments));
+}
+
+ExpressionPointer AggregateDecomposer::MergeDigests(const duckdb::Expression& expression) {
+    const auto& source = expression.Cast<Aggregate>();
+    const auto digest = AddMerge(kMergeDigestsName, MakeExpressionList(AddPartial(source, kCollectDigestName)));
+    ExpressionList quantiles;
+    for (const double fraction : ReadApproximateFractions(source)) {
+        quantiles.push_back(BindScalarCall(context_, kFinalizeDigestName,
+                                           MakeExpressionList(digest->Copy(), MakeConstant(Value::DOUBLE(fraction)),
+                                                              MakeConstant(Value(source.children[0]->return_type)))));
+    }
+    auto result = source.return_type.id() == LogicalTypeId::LIST
+                      ? MakeValueOrNull(MakeIsNotNull(digest->Copy()),
+                                        BindScalarCall(context_, "list_value", std::move(quantiles)))
+                      : std::move(quantiles[0]);
+    return BoundCastExpression::AddCastToType(context_, std::move(result), source.return_type);
 }
 
 ExpressionPointer AggregateDecomposer::BuildResult(const Aggregate& source) {

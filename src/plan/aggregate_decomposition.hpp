@@ -35,6 +35,8 @@ public:
     ExpressionPointer SummarizeAggregate(const duckdb::Expression& expression);
     /// Likewise for an aggregate that satisfies HasPortableState.
     ExpressionPointer MergeAggregateStates(const duckdb::Expression& expression);
+    /// Likewise for an aggregate that satisfies IsComputableFromDigests.
+    ExpressionPointer MergeDigests(const duckdb::Expression& expression);
 
     ExpressionList partial_aggregates;  ///< Over the original aggregates' input.
     ExpressionList merge_aggregates;    ///< Over the columns of `partial_index`.

@@ -32,8 +32,11 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     // staging
     "answer_from_metadata",
     "decorrelate_exists",
+    "counted_aggregates",
     "hash_plan_shape",
     "join_distinct_keys",
+    "quantile_digests",
+    "random_key_samples",
     "restrict_top_n_scans",
     // views
     "key_indexes",
@@ -63,6 +66,7 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "row_group_constants",
     "run_index",
     "run_kernels",
+    "scan_samples",
     "scatter_kernels",
     "secondary_indexes",
     "shared_bitmaps",

@@ -12,6 +12,7 @@
 #include "plan/aggregate_states.hpp"
 #include "plan/moments.hpp"
 #include "plan/plan_builder.hpp"
+#include "plan/quantile_digests.hpp"
 #include "plan/value_summaries.hpp"
 
 namespace splitplan {
@@ -136,6 +137,7 @@ void RegisterPlanLeaves(duckdb::DatabaseInstance& database) {
     RegisterAggregateFinalizers(database);
     RegisterMomentFunctions(database);
     RegisterStateFunctions(database);
+    RegisterDigestFunctions(database);
     RegisterSummaryFunctions(database);
 }
 

@@ -7,18 +7,20 @@
 #include <numeric>
 #include <set>
 
+#include "base/fast_path_metrics.hpp"
 #include "plan/aggregate_decomposition.hpp"
 #include "plan/aggregate_states.hpp"
 #include "plan/column_lineage.hpp"
 #include "plan/determinism.hpp"
 #include "plan/expression_identity.hpp"
+#include "plan/quantile_digests.hpp"
 #include "plan/value_summaries.hpp"
 #include "staging/aggregate_pushdown.hpp"
 #include "staging/cardinality.hpp"
+#include "staging/counted_aggregates.hpp"
 #include "staging/operator_distribution.hpp"
 #include "staging/partial_aggregate_merger.hpp"
 #include "staging/separate_aggregates.hpp"
-#include "staging/weighted_median.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -33,7 +35,7 @@ constexpr size_t kMaxGroupingArgumentCount = 63;
 /// The operators that replace one aggregate, from bottom to top. An exchange follows `partial`.
 struct AggregateSteps {
     AggregatePointer partial;
-    duckdb::unique_ptr<duckdb::LogicalWindow> window;  ///< Has expressions only for medians.
+    duckdb::unique_ptr<duckdb::LogicalWindow> window;  ///< Has expressions only for aggregates that use counts.
     AggregatePointer merge;
     ExpressionList results;        ///< Over the output of `merge`.
     BindingList result_columns;    ///< The output of the original aggregate.
@@ -49,26 +51,33 @@ ExpressionPointer AddGroup(LogicalAggregate& aggregate, ExpressionPointer key) {
     return AddOutputColumn(aggregate.groups, aggregate.group_index, std::move(key));
 }
 
-/// Makes the partial step group by the arguments of a DISTINCT aggregate or median, which the merge step evaluates.
-ExpressionPointer DeferAggregate(duckdb::ClientContext& context, ExpressionPointer expression,
-                                 AggregateDecomposer& decomposer, AggregateSteps& steps) {
+/// Makes the partial step group by the arguments of a DISTINCT aggregate, which the merge step evaluates.
+ExpressionPointer DeferAggregate(ExpressionPointer expression, AggregateDecomposer& decomposer, AggregateSteps& steps) {
     auto& aggregate = expression->Cast<BoundAggregateExpression>();
-    auto arguments = CopyExpressions(aggregate.children);
     for (auto& argument : aggregate.children) {
         argument = AddGroup(*steps.partial, std::move(argument));
     }
-    if (IsMedian(aggregate)) {
-        const auto count = AddOutputColumn(decomposer.partial_aggregates, steps.partial->aggregate_index,
-                                           BindAggregateCall(context, "count", std::move(arguments)));
-        aggregate.filter =
-            MakeMiddleRowPredicate(context, *steps.window, steps.merge->groups, *aggregate.children[0], *count);
-    } else if (aggregate.filter) {
+    if (aggregate.filter) {
         aggregate.filter = AddGroup(*steps.partial, std::move(aggregate.filter));
     }
     return AddOutputColumn(decomposer.merge_aggregates, steps.merge->aggregate_index, std::move(expression));
 }
 
-/// The aggregates that fail `is_decomposable` are summarized if `uses_summaries` is set, and otherwise deferred.
+/// Makes the partial step count the values of an aggregate that satisfies IsComputableFromCounts.
+ExpressionPointer CountAggregateValues(duckdb::ClientContext& context, const BoundAggregateExpression& call,
+                                       AggregateDecomposer& decomposer, AggregateSteps& steps) {
+    CountFastPathUse("counted_aggregates");
+    auto counter = BindAggregateCall(context, "count", MakeExpressionList(call.children[0]->Copy()));
+    counter->filter = call.filter ? call.filter->Copy() : nullptr;
+    const auto count =
+        AddOutputColumn(decomposer.partial_aggregates, steps.partial->aggregate_index, std::move(counter));
+    return ComputeFromCounts(
+        context, call, *AddGroup(*steps.partial, call.children[0]->Copy()), *count,
+        {.window = *steps.window, .merge = *steps.merge, .merge_aggregates = decomposer.merge_aggregates});
+}
+
+/// The aggregates that fail `is_decomposable` are summarized if `uses_summaries` is set, and otherwise deferred or
+/// computed from counts.
 AggregateSteps SplitAggregate(StageBuilder& builder, LogicalAggregate& aggregate, AggregatePredicate is_decomposable,
                               bool uses_summaries = false) {
     AggregateSteps steps{.partial = MakeEmptyAggregate(builder),
@@ -86,10 +95,15 @@ AggregateSteps SplitAggregate(StageBuilder& builder, LogicalAggregate& aggregate
             steps.results.push_back(decomposer.DecomposeAggregate(*expression));
         } else if (HasPortableState(*expression)) {
             steps.results.push_back(decomposer.MergeAggregateStates(*expression));
+        } else if (IsComputableFromDigests(*expression)) {
+            CountFastPathUse("quantile_digests");
+            steps.results.push_back(decomposer.MergeDigests(*expression));
         } else if (uses_summaries) {
             steps.results.push_back(decomposer.SummarizeAggregate(*expression));
+        } else if (const auto& call = expression->Cast<BoundAggregateExpression>(); call.IsDistinct()) {
+            steps.results.push_back(DeferAggregate(std::move(expression), decomposer, steps));
         } else {
-            steps.results.push_back(DeferAggregate(builder.GetContext(), std::move(expression), decomposer, steps));
+            steps.results.push_back(CountAggregateValues(builder.GetContext(), call, decomposer, steps));
         }
     }
     steps.partial->expressions = std::move(decomposer.partial_aggregates);
@@ -103,15 +117,50 @@ AggregateSteps SplitAggregate(StageBuilder& builder, LogicalAggregate& aggregate
     return steps;
 }
 
-/// Returns true if every aggregate is decomposable or can be deferred, and deferring is expected to pay.
-bool ShouldPreaggregate(const StageBuilder& builder, const LogicalAggregate& aggregate, double input_row_count) {
-    const bool defers_medians = aggregate.grouping_sets.size() <= 1 &&
-                                input_row_count > static_cast<double>(builder.GetOptions().max_in_memory_median_rows);
+/// Returns true if each task can reduce the rows of a group to one partial result of `call` that is expected to be
+/// smaller.
+bool HasPartialState(const StageBuilder& builder, LogicalAggregate& aggregate, const duckdb::Expression& call) {
+    constexpr double kMinRowsPerDigest = 1000;
+    const auto has_large_groups = [&] {
+        return aggregate.groups.empty() || EstimateRowCount(builder, aggregate) * kMinRowsPerDigest <=
+                                               EstimateRowCount(builder, *aggregate.children[0]);
+    };
+    return IsDecomposable(call) || HasPortableState(call) ||
+           (IsComputableFromDigests(call) && has_large_groups() &&
+            !PassRunner(builder.GetContext()).IsDisabled("quantile_digests"));
+}
+
+/// Estimates the rows of the partial step if it counts the values of all aggregates that allow that. Returns nullopt if
+/// there is none, or if the input fits in memory and counting is not expected to remove most of it.
+std::optional<double> EstimateValueCountRows(const StageBuilder& builder, LogicalAggregate& aggregate) {
+    constexpr double kMinRowsPerValue = 16;
+    ExpressionList keys;
+    for (const auto& expression : aggregate.expressions) {
+        if (const auto& call = expression->Cast<BoundAggregateExpression>(); IsComputableFromCounts(call)) {
+            AddOutputColumn(keys, 0, call.children[0]->Copy());  // Omits duplicates.
+        }
+    }
+    if (keys.empty() || aggregate.grouping_sets.size() > 1 ||
+        PassRunner(builder.GetContext()).IsDisabled("counted_aggregates")) {
+        return std::nullopt;
+    }
+    std::ranges::move(CopyExpressions(aggregate.groups), std::back_inserter(keys));
+    const StagePlannerOptions& options = builder.GetOptions();
+    const double row_count = EstimateRowCount(builder, *aggregate.children[0]);
+    const double value_count = EstimateGroupCount(builder, *aggregate.children[0], keys);
+    const bool pays =
+        row_count > static_cast<double>(options.max_in_memory_median_rows) ||
+        (row_count > static_cast<double>(options.max_gather_rows) && value_count * kMinRowsPerValue <= row_count);
+    return pays ? std::optional(std::min(row_count, value_count * options.worker_count)) : std::nullopt;
+}
+
+/// Returns true if every aggregate has a partial state, can be deferred, or can use counts while `counts_values` is
+/// set.
+bool ShouldPreaggregate(const StageBuilder& builder, LogicalAggregate& aggregate, bool counts_values) {
     return std::ranges::all_of(aggregate.expressions, [&](const ExpressionPointer& expression) {
-        const auto& function = expression->Cast<BoundAggregateExpression>();
-        const bool is_deferrable = function.IsDistinct() || (defers_medians && IsMedian(function));
-        return IsDecomposable(function) || HasPortableState(function) ||
-               (is_deferrable && !function.order_bys && !IsVolatile(function));
+        const auto& call = expression->Cast<BoundAggregateExpression>();
+        return HasPartialState(builder, aggregate, call) || (counts_values && IsComputableFromCounts(call)) ||
+               (call.IsDistinct() && !call.order_bys && !IsVolatile(call));
     });
 }
 
@@ -128,7 +177,7 @@ std::optional<double> EstimateSummarySize(const StageBuilder& builder, LogicalAg
     double value_count = 0;
     for (const auto& expression : aggregate.expressions) {
         const auto& call = expression->Cast<BoundAggregateExpression>();
-        if (IsDecomposable(call) || HasPortableState(call)) {
+        if (HasPartialState(builder, aggregate, call)) {
             continue;
         }
         const SummaryFunctions* functions = FindSummaryFunctions(call);
@@ -270,7 +319,7 @@ Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, 
     if (auto argument = FindCommonDistinctArgument(*steps.merge)) {
         distinct_arguments.push_back(std::move(argument));
     } else if (groups_by_arguments && rows.row_count > max_gather_rows && group_count <= max_gather_rows &&
-               steps.window->expressions.empty() && steps.partial->grouping_sets.empty()) {
+               steps.partial->grouping_sets.empty()) {
         distinct_arguments = SeparateDistinctArguments(builder, steps);
     }
     const auto merger = MakePartialAggregateMerger(builder, *steps.partial);
@@ -291,9 +340,24 @@ Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, 
                           std::move(rows), group_count);
     } else {
         rows = builder.ColocateRows(std::move(rows), GetPartitionKeys(*steps.merge), merger);
-        if (!steps.window->expressions.empty()) {
-            rows = ApplyRunningTotals(builder, std::move(steps.window), std::move(rows));
-        }
+        rows = ApplyAggregate(builder, std::move(steps.merge), std::move(rows));
+    }
+    return ProjectFragment(builder.GetContext(), builder.AllocateTableIndex(), std::move(rows),
+                           std::move(steps.results), steps.result_columns);
+}
+
+/// Like ApplySteps, if `steps` has a window. The partial step is expected to yield `count_row_count` rows.
+Fragment ApplyCountingSteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, double group_count,
+                            double count_row_count) {
+    const auto merger = MakePartialAggregateMerger(builder, *steps.partial);
+    rows = ApplyAggregate(builder, std::move(steps.partial), std::move(rows));
+    rows.row_count = count_row_count;
+    rows = ApplyCountWindows(builder, *steps.window, std::move(rows), merger);
+    const auto keys = GetPartitionKeys(*steps.merge);
+    if (!IsColocated(rows, keys) && ShouldPreaggregate(builder, *steps.merge, /*counts_values=*/false)) {
+        rows = ApplySteps(builder, SplitAggregate(builder, *steps.merge, IsDecomposable), std::move(rows), group_count);
+    } else {
+        rows = builder.ColocateRows(std::move(rows), keys);
         rows = ApplyAggregate(builder, std::move(steps.merge), std::move(rows));
     }
     return ProjectFragment(builder.GetContext(), builder.AllocateTableIndex(), std::move(rows),
@@ -319,14 +383,20 @@ Fragment DistributeAggregate(StageBuilder& builder, OperatorPointer node, const 
     }
     const double group_count = EstimateRowCount(builder, *node);
     const bool has_many_groups = HasKeyWithManyValues(builder, aggregate, group_count);
+    const auto count_row_count = summary_size ? std::nullopt : EstimateValueCountRows(builder, aggregate);
+    const bool preaggregates = summary_size || ShouldPreaggregate(builder, aggregate, count_row_count.has_value());
     auto input = DistributeChild(builder, *node, 0, required);
     const auto keys = GetPartitionKeys(aggregate);
-    if (IsColocated(input, keys) || (!summary_size && !ShouldPreaggregate(builder, aggregate, input.row_count))) {
+    if (IsColocated(input, keys) || !preaggregates) {
         input = builder.ColocateRows(std::move(input), keys);
         return ApplyOperator(builder.GetContext(), std::move(node), std::move(input), required);
     }
     auto steps = SplitAggregate(builder, aggregate, IsDecomposable, summary_size.has_value());
     steps.has_many_groups = has_many_groups;
+    if (count_row_count) {
+        return SelectColumns(
+            ApplyCountingSteps(builder, std::move(steps), std::move(input), group_count, *count_row_count), required);
+    }
     return SelectColumns(ApplySteps(builder, std::move(steps), std::move(input), summary_size.value_or(group_count)),
                          required);
 }

@@ -4,7 +4,6 @@
 #include <duckdb/planner/operator/logical_limit.hpp>
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
-#include <duckdb/planner/operator/logical_sample.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 #include <duckdb/planner/operator/logical_top_n.hpp>
 
@@ -18,6 +17,7 @@
 #include "staging/plan_normalization.hpp"
 #include "staging/range_partitioning.hpp"
 #include "staging/rank_limit.hpp"
+#include "staging/sample_distribution.hpp"
 #include "staging/window_distribution.hpp"
 
 namespace splitplan::staging {
@@ -187,10 +187,6 @@ Fragment DistributeCte(StageBuilder& builder, OperatorPointer node, const Bindin
     return DistributeBody(builder, std::move(body), required);
 }
 
-bool SamplesRowsIndependently(const duckdb::SampleOptions& options) {
-    return options.is_percentage && options.method != duckdb::SampleMethod::RESERVOIR_SAMPLE && !options.seed.IsValid();
-}
-
 DistributionRule GetDistributionRule(const StageBuilder& builder, LogicalOperator& node) {
     switch (node.type) {
         case LOGICAL_FILTER:
@@ -200,8 +196,11 @@ DistributionRule GetDistributionRule(const StageBuilder& builder, LogicalOperato
         case LOGICAL_PIVOT:
             return RunInEveryTask;
         case LOGICAL_SAMPLE:
-            return SamplesRowsIndependently(*node.Cast<duckdb::LogicalSample>().sample_options) ? RunInEveryTask
-                                                                                                : RunAfterExchange;
+            if (CanSampleByRandomKeys(builder, node.Cast<duckdb::LogicalSample>())) {
+                return SampleByRandomKeys;
+            }
+            return SamplesRowsIndependently(builder, node.Cast<duckdb::LogicalSample>()) ? RunInEveryTask
+                                                                                         : RunAfterExchange;
         case LOGICAL_AGGREGATE_AND_GROUP_BY:
             return DistributeAggregate;
         case LOGICAL_UNION:

@@ -8,6 +8,7 @@
 #include "plan/expression_identity.hpp"
 #include "plan/join_properties.hpp"
 #include "staging/cardinality.hpp"
+#include "staging/counted_aggregates.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -35,7 +36,7 @@ bool IsStarJoin(const StageBuilder& builder, duckdb::LogicalOperator& plan) {
                static_cast<double>(builder.GetOptions().max_broadcast_bytes);
 }
 
-/// Returns the scan of each call. The calls without DISTINCT share the first.
+/// Returns the scan of each call. The calls that need no row per value share the first.
 std::vector<size_t> AssignScans(const ExpressionList& calls) {
     std::vector<const ExpressionList*> argument_lists;
     std::vector<size_t> scan_indexes;
@@ -43,8 +44,9 @@ std::vector<size_t> AssignScans(const ExpressionList& calls) {
         const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
         const auto match = std::ranges::find_if(
             argument_lists, [&](const ExpressionList* arguments) { return AreIdentical(*arguments, call.children); });
-        scan_indexes.push_back(call.IsDistinct() ? match - argument_lists.begin() : 0);
-        if (call.IsDistinct() && match == argument_lists.end()) {
+        const bool needs_values = call.IsDistinct() || IsComputableFromCounts(call);
+        scan_indexes.push_back(needs_values ? match - argument_lists.begin() : 0);
+        if (needs_values && match == argument_lists.end()) {
             argument_lists.push_back(&call.children);
         }
     }

@@ -1,4 +1,5 @@
-// Computes DISTINCT aggregates with different arguments in separate scans, each with its own best distribution.
+// Computes DISTINCT aggregates and percentiles with different arguments in separate scans, each with its own best
+// distribution.
 #pragma once
 
 #include <duckdb/planner/operator/logical_aggregate.hpp>

@@ -7,13 +7,17 @@ from harness.metrics import fetch_metrics
 
 # Those of fuzzer.runner, sorted.
 QUERY_FAST_PATH_NAMES = [
+    "counted_aggregates",
     "dense_aggregation",
     "dimension_arrays",
     "lookup_joins",
     "overlap_head_read",
+    "quantile_digests",
     "radix_joins",
+    "random_key_samples",
     "row_group_constants",
     "run_kernels",
+    "scan_samples",
     "scatter_kernels",
     "shared_bitmaps",
     "shared_groups",

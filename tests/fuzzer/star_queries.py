@@ -4,9 +4,11 @@ from fuzzer.queries import Query, QueryGenerator
 
 AGGREGATES_BY_KIND = {
     "integer": ["count({})", "count(DISTINCT {})", "count(DISTINCT {})", "median({})", "sum({})", "min({})", "max({})"],
-    "decimal": ["sum({})", "max({})"],
-    "time": ["count({})", "min({})"],
+    "decimal": ["sum({})", "max({})", "quantile_disc({}, 0.8)", "quantile_cont({} % 100000 * 1.0, [0.1, 0.5])"],
+    "time": ["count({})", "min({})", "quantile_disc({}, -0.3)"],
 }
+# Every row is in these samples.
+SAMPLES = ["100% (bernoulli)", "100% (system, 7)", "10000000 ROWS"]
 KEYS_BY_KIND = {
     "integer": ["{}"],
     "string": ["{}", "upper({})"],
@@ -21,6 +23,10 @@ class StarQueryGenerator(QueryGenerator):
         columns = {f"f.{name}": kind for name, kind in facts.columns.items()}
         foreign_keys = [name for name, kind in columns.items() if kind == "integer" and name != "f.id"]
         source, items = f"wh.{facts.name} f", []
+        if self.random.random() < 0.15:
+            source += f" TABLESAMPLE {self.random.choice(SAMPLES)}"
+        if self.random.random() < 0.1:
+            items.append("approx_quantile(f.id, 0.5) BETWEEN min(f.id) AND max(f.id)")
         for index, table in enumerate(self.random.sample(dimensions, self.random.choice([0, 1, 1, 2]))):
             schema, join_type = self.random.choice(["", "wh."]), self.random.choice(["INNER", "LEFT"])
             key = self.random.choice(foreign_keys)

@@ -21,6 +21,8 @@ QUERIES = {
         FROM wh.events child JOIN wh.events parent ON child.parent_id = parent.id""",
     "median": "SELECT median(amount // 200) FROM wh.events",
     "median_of_distinct_values": "SELECT median(amount) FROM wh.events",
+    "percentile_of_doubles": "SELECT quantile_cont(bucket::DOUBLE, 0.95) FROM wh.events",
+    "discrete_percentile": "SELECT quantile_disc(bucket, 0.95) FROM wh.events",
     "summaries_of_many_string_groups": """
         SELECT count(*), sum(hash(groups)) FROM (
             SELECT (id % 1000000)::VARCHAR, count(DISTINCT bucket), median(bucket)

@@ -89,6 +89,11 @@ void RowGroupCursor::RequestBounds(size_t column_index) {
     uses_statistics_ |= column.needs_bounds;
 }
 
+void RowGroupCursor::SetSample(const RowSample& sample) {
+    sample_ = sample;
+    std::erase_if(candidates_, [&](const RowGroup& candidate) { return !sample.HasRows(candidate); });
+}
+
 void RowGroupCursor::OrderRowGroups(size_t column_index, RankBound find_lowest_rank,
                                     std::function<int64_t()> get_max_rank) {
     if (HasColumnBounds(columns_[column_index].chunk_id.type) && candidates_.size() > 1) {
@@ -238,6 +243,9 @@ std::optional<uint64_t> RowGroupCursor::TryPrefetchRowGroup(RowGroup& row_group)
 std::vector<RowRun> RowGroupCursor::PredictRuns(RowGroup& row_group) {
     if (!row_group.revisited_rows.empty()) {
         return MakeSingleRowRuns(row_group.revisited_rows);
+    }
+    if (sample_) {
+        return {};
     }
     std::vector<RowRun> runs = {{.end = row_group.row_count}};
     for (size_t index = 0; index < columns_.size(); ++index) {

@@ -7,6 +7,7 @@
 #include "scan/column_filter.hpp"
 #include "scan/column_request.hpp"
 #include "storage/deletion_vector.hpp"
+#include "worker/operators/row_sample.hpp"
 #include "worker/operators/scan_task.hpp"
 
 namespace splitplan {
@@ -30,6 +31,9 @@ public:
     void AddFilter(size_t column_index, ColumnFilter& filter);
     /// Makes GetBounds available for the column, and defers its loads until its values are first read.
     void RequestBounds(size_t column_index);
+    /// Omits the row groups without a row of `sample`. Call it at most once, before the iteration.
+    void SetSample(const RowSample& sample);
+    [[nodiscard]] const std::optional<RowSample>& GetSample() const { return sample_; }
     /// Returns a lower bound on the ranks of the rows of a row group from the bounds of one column.
     using RankBound = std::function<int64_t(const std::optional<ColumnBounds>& bounds)>;
     /// Visits the row groups in ascending order of `find_lowest_rank`, until that exceeds `get_max_rank()`.
@@ -141,6 +145,7 @@ private:
     std::deque<RowGroup> row_groups_{1};  ///< Starts with the current one, which is initially a placeholder.
     std::deque<RowGroup> candidates_;     ///< Those that follow `row_groups_`.
     std::optional<Ordering> ordering_;
+    std::optional<RowSample> sample_;
     std::function<std::vector<Revisit>()> list_revisits_;
     uint64_t finished_row_count_ = 0;  ///< Of the finished row groups that had candidates.
     uint32_t request_version_ = 1;     ///< Incremented when another column turns out to be read after the filters.

@@ -161,6 +161,9 @@ void RowSelector::SelectRuns(uint32_t row_count) {
         SplitRunsByKey(row_count);
     }
     KeepSlice(task_.slice, row_count, runs_);
+    if (const auto& sample = cursor_.GetSample()) {
+        RemoveDeletedRows(sample->ListSkippedRanges(cursor_.GetRowGroup()), runs_);
+    }
     position_.run_row_count = CountRows(runs_);
     if (indexed_rows) {
         deferred_filters_.clear();

@@ -1,8 +1,10 @@
 #include "worker/operators/scan_binding.hpp"
 
 #include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_sample.hpp>
 
 #include "base/error.hpp"
+#include "base/fast_path_metrics.hpp"
 #include "worker/input_source.hpp"
 #include "worker/operators/aggregate_fusion.hpp"
 #include "worker/operators/constraint_fusion.hpp"
@@ -57,6 +59,25 @@ void FuseProjection(ScanPipeline& pipeline, LogicalOperator& projection) {
     }
 }
 
+/// Returns true if each row of `plan` is one scanned row, and omitting a row cannot hide an error.
+bool IsInfallibleSelection(const LogicalOperator& plan) {
+    const bool selects =
+        plan.type == LogicalOperatorType::LOGICAL_PROJECTION || plan.type == LogicalOperatorType::LOGICAL_FILTER;
+    return plan.children.empty() || (selects && std::ranges::none_of(plan.expressions, &duckdb::Expression::CanThrow) &&
+                                     IsInfallibleSelection(*plan.children[0]));
+}
+
+bool TryFuseSample(ScanPipeline& pipeline, const duckdb::SampleOptions& options, const LogicalOperator& child) {
+    if (!pipeline.GetTask().options.use_scan_samples || !options.is_percentage ||
+        options.method == duckdb::SampleMethod::RESERVOIR_SAMPLE || !IsInfallibleSelection(child)) {
+        return false;
+    }
+    // The rows that pass a filter can lie in few row groups.
+    pipeline.GetCursor().SetSample(RowSample(options, child.children.empty() ? child.estimated_cardinality : 0));
+    CountFastPathUse("scan_samples");
+    return true;
+}
+
 /// Returns true if `pipeline`, which computes `child`, now computes `parent`.
 bool TryFuseOperator(ScanPipeline& pipeline, LogicalOperator& parent, const LogicalOperator& child) {
     if (HasVolatileExpression(parent.expressions)) {
@@ -73,6 +94,8 @@ bool TryFuseOperator(ScanPipeline& pipeline, LogicalOperator& parent, const Logi
         case LogicalOperatorType::LOGICAL_ASOF_JOIN:
         case LogicalOperatorType::LOGICAL_ANY_JOIN:
             return TryFuseJoin(pipeline, parent, parent.children[0].get() == &child ? 0 : 1);
+        case LogicalOperatorType::LOGICAL_SAMPLE:
+            return TryFuseSample(pipeline, *parent.Cast<duckdb::LogicalSample>().sample_options, child);
         default:
             return false;
     }
@@ -127,6 +150,7 @@ ScanOptions GetScanOptions(const PassRunner& runner) {
             .use_top_n_threshold = !runner.IsDisabled("top_n_threshold"),
             .use_dimension_arrays = !runner.IsDisabled("dimension_arrays"),
             .use_row_group_constants = !runner.IsDisabled("row_group_constants"),
+            .use_scan_samples = !runner.IsDisabled("scan_samples"),
             .use_scatter_kernels = !runner.IsDisabled("scatter_kernels"),
             .use_shared_bitmaps = !runner.IsDisabled("shared_bitmaps"),
             .use_shared_groups = !runner.IsDisabled("shared_groups"),

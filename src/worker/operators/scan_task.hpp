@@ -25,6 +25,7 @@ struct ScanOptions {
     bool use_top_n_threshold = true;
     bool use_dimension_arrays = true;
     bool use_row_group_constants = true;
+    bool use_scan_samples = true;
     bool use_scatter_kernels = true;
     bool use_shared_bitmaps = true;
     bool use_shared_groups = true;

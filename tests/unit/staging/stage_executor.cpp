@@ -9,10 +9,12 @@
 #include <absl/strings/match.h>
 #include "bridge/column_bounds.hpp"
 #include "duckdb_compat/plan_preparation.hpp"
+#include "plan/aggregate_finalizers.hpp"
 #include "plan/aggregate_states.hpp"
 #include "plan/plan_builder.hpp"
 #include "plan/plan_codec.hpp"
 #include "plan/plan_leaves.hpp"
+#include "plan/quantile_digests.hpp"
 #include "worker/operators/indexed_join.hpp"
 
 namespace splitplan::test {
@@ -171,8 +173,10 @@ private:
         OperatorPointer plan;
         worker_.context->RunFunctionInTransaction([&] {
             // Validation also checks the planner's output, but rejects the functions that only the planner may call.
-            if (absl::StrContains(stage.plan(), kCollectStateName) ||
-                absl::StrContains(stage.plan(), kMergeStatesName)) {
+            constexpr std::array kPlannerFunctionNames{kCollectStateName, kMergeStatesName,    kCollectDigestName,
+                                                       kMergeDigestsName, kFinalizeDigestName, kInterpolateName};
+            if (std::ranges::any_of(kPlannerFunctionNames,
+                                    [&](const char* name) { return absl::StrContains(stage.plan(), name); })) {
                 plan = DeserializeExecutablePlan(*worker_.context, stage.plan());
             } else {
                 plan = DeserializeClientPlan(*worker_.context, stage.plan());

@@ -162,6 +162,36 @@ TEST_F(StagedResultsTest, Aggregates) {
     }
 }
 
+TEST_F(StagedResultsTest, HolisticAggregatesMergeFromPartialStates) {
+    for (const char* aggregates : {
+             "quantile_cont(v, [0, 0.013, 0.5, 1]), quantile_cont(v, -0.3), quantile_cont(v, 0.7) FILTER (k > 5), "
+             "count(*)",
+             "quantile_disc(v, [0, 0.1, 0.35, 1]), quantile_disc(v, 0.1::DOUBLE), quantile_disc(v, [-0.1, -0.7])",
+             "quantile_cont(amount, 0.37), quantile_cont(amount::DECIMAL(30, 5), [0.37]), median((v / 7)::DECIMAL(4, "
+             "2))",
+             "quantile_cont(ratio, 0.9), quantile_cont(ratio::FLOAT, 0.31), median(id::HUGEINT), median(id::UBIGINT)",
+             "quantile_disc(if(id % 9 = 0, 'nan', ratio), [0.5, 0.95]), median(if(id % 3 = 0, 'inf', ratio))",
+             "quantile_cont(day, 0.33), quantile_cont(moment, 0.71), median(moment::TIME), median(moment::TIMESTAMP_S)",
+             "quantile_disc(label, 0.4), median(if(id % 2 = 0, upper(label), label) COLLATE nocase), "
+             "median(to_days(v))",
+             "quantile_disc([g, k], 0.4), quantile_disc([g, k], [0.4, 0.6]), median(v > 30), median({'a': label})",
+             "reservoir_quantile(v, [0.2, 0.9]), reservoir_quantile(v, 0.5), sum(DISTINCT k), corr(v, k) rounded_a",
+             "histogram(label), histogram(v) FILTER (k > 5), histogram(amount), histogram(day), histogram(v > 3)",
+             "mode(if(id % 11 > 0, 'x', label)), mode(if(id % 5 = 0, 1.5, 'nan'::DOUBLE)), mode(id) FILTER (id = 7)",
+             "quantile_disc(-(ratio * 0), 0.5)::VARCHAR, mode(-(ratio * 0))::VARCHAR",
+             "approx_top_k(least(id % 8, 2), 1), list_sort(approx_top_k(label, 50))",
+             "approx_quantile(v, [0.1, 0.5]), approx_quantile(amount, 0.9), approx_quantile(moment, 0.25), "
+             "approx_quantile(if(id % 9 = 0, 'inf', ratio), 0.5) FILTER (k > 5), median(v)",
+         }) {
+        ExpectCorrectResults({
+            std::format("SELECT {} FROM facts", aggregates),
+            std::format("SELECT {} FROM facts WHERE v > 1000", aggregates),
+            std::format("SELECT id % 3, {} FROM facts GROUP BY 1", aggregates),
+            std::format("SELECT {} FROM (FROM facts UNION ALL FROM dimensions)", aggregates),
+        });
+    }
+}
+
 TEST_F(StagedResultsTest, OrderingAndWindows) {
     ExpectCorrectResults({
         "SELECT label, v, id FROM facts ORDER BY ALL",
