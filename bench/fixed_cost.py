@@ -1,4 +1,4 @@
-"""Measures what a query costs outside its scan: sessions repeat tiny aggregations that reach every worker.
+"""Measures what a query costs outside its scan: sessions repeat tiny aggregations over 64 segments.
 
 Each query has a new literal, and every answer is checked. SPLITPLAN_BUILD_DIRECTORY selects the build.
 """
@@ -6,6 +6,7 @@ Each query has a new literal, and every answer is checked. SPLITPLAN_BUILD_DIREC
 import argparse
 import json
 import multiprocessing
+import os
 import random
 import signal
 import statistics
@@ -13,6 +14,7 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import ExitStack
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
@@ -20,6 +22,7 @@ import duckdb
 import psutil
 
 from bench.fan_out import read_cpu_times
+from bench.testbed import restrict_cores
 from harness.cluster import LocalCluster, connect_warehouse, get_last_query, quote_literal, run_cluster
 
 SEGMENT_COUNT = 64
@@ -131,16 +134,23 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--sessions", type=int, default=32, help="the number of queries in flight")
     parser.add_argument("--client-processes", type=int, default=4)
+    parser.add_argument("--server-cores", type=int, help="the cores that the cluster shares; by default all")
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--pause", action="store_true", help=f"pauses the coordinator for {PAUSE_SECONDS} s")
+    parser.add_argument("--row-cost-factor", type=int, default=1, help="500 spreads the scan over all workers")
     parser.add_argument("--disabled-passes", help="the value of splitplan_disabled_passes")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
+    all_cores = os.sched_getaffinity(0)
+    server_cores = set(sorted(all_cores)[: arguments.server_cores])
+    with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
         settings_path = Path(directory, "settings.json")
-        # As if each segment had a million rows, so that the scan is spread over the workers.
-        settings_path.write_text(json.dumps({"coordinator": {"row_cost_factor": 500}}))
+        settings_path.write_text(json.dumps({"coordinator": {"row_cost_factor": arguments.row_cost_factor}}))
         options = ("--worker-threads", 1, "--worker-memory", "1GiB", "--settings", settings_path)
-        with run_cluster(Path(directory, "cluster"), "--workers", arguments.workers, *options) as cluster:
+        with restrict_cores(server_cores):
+            cluster = stack.enter_context(
+                run_cluster(Path(directory, "cluster"), "--workers", arguments.workers, *options)
+            )
+        with restrict_cores(all_cores - server_cores or all_cores):
             cluster.load_query("events", EVENTS, "--create", "--partition-by", "shard")
             print(*(f"{name}={value:.2f}" for name, value in measure_traffic(cluster, arguments).items()))
 

@@ -10,8 +10,6 @@
 #include "coordinator/result_stream.hpp"
 #include "coordinator/running_task_usage.hpp"
 #include "coordinator/snapshot_selection.hpp"
-#include "plan/pass_names.hpp"
-#include "plan/pass_runner.hpp"
 #include "query/key_pruning.hpp"
 #include "query/planning_limits.hpp"
 #include "query/run_query.hpp"
@@ -128,6 +126,13 @@ public:
     void RunOnSnapshot(const QueryUploads& uploads) {
         profiler_.StartPhase(Phase::kPlanning);
         scans_.emplace(environment_.database, principal_, selected_.snapshot, environment_.limits.scan_batch_segments);
+        if (!IsPassDisabled(start_.settings(), "scan_cache")) {
+            // The planner derives ranges from the values of an upload that fits in one chunk.
+            const bool has_private_ranges = std::ranges::any_of(start_.uploads(), [](const proto::Upload& upload) {
+                return upload.row_count() <= STANDARD_VECTOR_SIZE;
+            });
+            scans_->UseCache(environment_.scan_cache, has_private_ranges ? principal_.user : "");
+        }
         try {
             const QueryPlan plan{.plan_stages = std::bind_front(&ExecuteCall::PlanStages, this, std::cref(uploads),
                                                                 std::cref(start_), std::ref(*scans_)),
@@ -202,7 +207,16 @@ public:
         profiler_.StartExecution(staged.query.plan, CountThreads(*environment_.worker_pool.ListRegisteredWorkers()));
     }
 
-    void ReportStartedTasks() override { ConfirmHead(); }
+    void ReportStartedTasks(const std::function<void()>& cancel_tasks) override {
+        if (!is_head_unconfirmed_) {
+            return;
+        }
+        // The read can wait for a stalled catalog, and observes no cancellation.
+        const std::stop_callback on_cancelled(cancellation_.get_token(), cancel_tasks);
+        const CancellationMonitor::Registration monitoring(environment_.cancellation_monitor, context_,
+                                                           [this] { cancellation_.request_stop(); });
+        ConfirmHead();
+    }
 
     void CheckResultSize(uint64_t byte_count) override { result_->CheckResultSize(byte_count); }
 
@@ -301,6 +315,7 @@ private:
             view_decisions_ = std::move(planned.view_decisions);
             pass_trace_ = std::move(planned.pass_trace);
         }
+        query.uploads = &uploads;
         query.output_mergers = std::move(planned.output_mergers);
         return {.query = std::move(query),
                 .result_types = std::move(planned.result_types),
@@ -339,10 +354,8 @@ private:
     /// Selects the recent head if the query needs no particular snapshot and has a worker to start on. Until
     /// ConfirmHead, nothing reaches the client.
     bool TryGuessHead() {
-        const auto disabled_passes = start_.settings().find(kDisabledPassesSettingName);
         if (start_.snapshot().has_pin() || start_.snapshot().retain_pin() ||
-            (disabled_passes != start_.settings().end() &&
-             std::ranges::count(SplitPassNames(disabled_passes->second), "overlap_head_read") > 0) ||
+            IsPassDisabled(start_.settings(), "overlap_head_read") ||
             environment_.worker_pool.ListRegisteredWorkers()->empty()) {
             return false;
         }
@@ -537,6 +550,7 @@ private:
 
     // Resetting the stream loses the error message, so it is reserved for a call that cannot observe the cancellation.
     void InterruptStream() {
+        cancellation_.request_stop();
         if (is_waiting_for_client_) {
             context_.TryCancel();
         }
@@ -555,6 +569,7 @@ private:
     RedactedPlan redacted_plan_;
     views::ViewDecisions view_decisions_;
     std::atomic<bool> is_waiting_for_client_ = false;
+    std::stop_source cancellation_;
     StatementTimeout timeout_ = GetTimeout();
     QueryRegistry::Registration registration_;
     proto::ExecuteResponse response_;  ///< The fields of the next message.

@@ -15,6 +15,7 @@
 #include "query/token_registry.hpp"
 #include "query/upload_service.hpp"
 #include "rpc/event_delay_monitor.hpp"
+#include "worker/cancellation_monitor.hpp"
 
 namespace splitplan {
 
@@ -39,7 +40,9 @@ struct QueryEnvironment {
     QueryHistory history{database, limits.query_history_bytes};
     WriteTimeout write_timeout{limits.unread_result_timeout};
     RecentHead recent_head;
-    QueryPlanner planner{limits.planner_options};
+    QueryPlanner planner{limits.planner_options, limits.row_cost_factor};
+    ScanCache scan_cache{limits.upload_ttl};
+    CancellationMonitor cancellation_monitor;
     CacheWarmer cache_warmer{worker_pool};
     CommitPrefetcher commit_prefetcher{worker_pool};
     ResultCache result_cache{limits.result_cache_bytes, limits.upload_ttl};

@@ -8,6 +8,7 @@
 #include "containment/execution_guard.hpp"
 #include "plan/plan_codec.hpp"
 #include "plan/plan_leaves.hpp"
+#include "query/run_query.hpp"
 #include "query/scan_statistics.hpp"
 #include "views/definition_cache.hpp"
 #include "views/view_passes.hpp"
@@ -34,7 +35,8 @@ std::vector<views::AvailableView> ListAvailableViews(ScanResolver& scans, const 
 
 }  // namespace
 
-QueryPlanner::QueryPlanner(StagePlannerOptions options) : options_(std::move(options)) {
+QueryPlanner::QueryPlanner(StagePlannerOptions options, uint64_t row_cost_factor)
+    : options_(std::move(options)), row_cost_factor_(row_cost_factor) {
     GetValidInstance(IcuLibrary::kShared);
 }
 
@@ -49,6 +51,11 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, const Query
         const auto upload = std::ranges::find(start.uploads(), input.input_id, &proto::Upload::input_id);
         return upload_magnitudes_.MeasureColumn(uploads, *upload, input, column_index);
     };
+    if (!IsPassDisabled(start.settings(), "replica_groups")) {
+        options.estimate_fan_out = [&](const proto::StageScan& scan) {
+            return EstimateFanOut(scans.ResolveScan(scan).segments, row_cost_factor_);
+        };
+    }
     options.worker_count = std::max(worker_count, 1U);
     return PlanWithOptions(start, scans, std::move(options), {.measure_upload = measure_upload});
 }

@@ -31,7 +31,7 @@ struct PlannedQuery {
 class QueryPlanner {
 public:
     /// Only the size limits of `options` are used.
-    explicit QueryPlanner(StagePlannerOptions options);
+    QueryPlanner(StagePlannerOptions options, uint64_t row_cost_factor);
 
     /// Throws INVALID_PLAN, or the errors of `scans`.
     PlannedQuery PlanQuery(const proto::StartQuery& start, const QueryUploads& uploads, ScanResolver& scans,
@@ -45,6 +45,7 @@ private:
     std::shared_ptr<duckdb::DuckDB> GetValidInstance(IcuLibrary icu_library);
 
     StagePlannerOptions options_;
+    uint64_t row_cost_factor_;
     UploadMagnitudes upload_magnitudes_;
     std::mutex mutex_;
     std::map<IcuLibrary, std::shared_ptr<duckdb::DuckDB>> instances_;

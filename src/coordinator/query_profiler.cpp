@@ -86,6 +86,13 @@ void QueryProfiler::RecordTask(const proto::TaskProfile& task, Clock::time_point
     stage.set_max_task_cpu_microseconds(std::max(stage.max_task_cpu_microseconds(), task.cpu_microseconds()));
     stage.set_max_task_io_microseconds(std::max(stage.max_task_io_microseconds(), task.io_microseconds()));
     stage.set_end_microseconds((now - start_time_) / kMicrosecond);
+    // The results of a chain arrive together, but each stage started when its producers had finished.
+    for (const auto& [input_id, producer_id] : stage.producer_stage_ids()) {
+        if (const auto time =
+                tail_recorders_[task.stage_id()].DeferDispatch(task.attempt_id(), tail_recorders_[producer_id])) {
+            profile_.mutable_stages(static_cast<int>(producer_id))->set_end_microseconds(*time);
+        }
+    }
     tail_recorders_[task.stage_id()].RecordTask(task, stage.end_microseconds());
     MergeOperators(task.operators(), *stage.mutable_operators());
 }

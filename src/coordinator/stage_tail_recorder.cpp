@@ -16,10 +16,24 @@ uint64_t SelectPercentile(std::vector<uint64_t>& values, size_t percent) {
 
 }  // namespace
 
+std::optional<uint64_t> StageTailRecorder::DeferDispatch(uint32_t attempt_id, const StageTailRecorder& producer) {
+    const auto dispatch = dispatch_times_.find(attempt_id);
+    if (dispatch == dispatch_times_.end() || producer.workers_.size() != 1) {
+        return std::nullopt;
+    }
+    const uint64_t finish_time = producer.workers_.begin()->second.finish_time;
+    if (finish_time <= dispatch->second) {
+        return std::nullopt;
+    }
+    deferred_dispatch_time_ = std::max(deferred_dispatch_time_, finish_time);
+    return finish_time;
+}
+
 void StageTailRecorder::RecordTask(const proto::TaskProfile& task, uint64_t arrival_time) {
     uint64_t finish_time = arrival_time;
     if (const auto dispatch = dispatch_times_.extract(task.attempt_id())) {
-        finish_time = std::min(arrival_time, dispatch.mapped() + task.elapsed_microseconds());
+        finish_time =
+            std::min(arrival_time, std::max(dispatch.mapped(), deferred_dispatch_time_) + task.elapsed_microseconds());
     }
     WorkerTotals& worker = workers_[task.worker()];
     ++worker.task_count;

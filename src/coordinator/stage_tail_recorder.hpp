@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 
 #include "proto/profile.pb.h"
@@ -15,6 +16,8 @@ namespace splitplan {
 class StageTailRecorder {
 public:
     void RecordDispatch(uint32_t attempt_id, uint64_t dispatch_time) { dispatch_times_[attempt_id] = dispatch_time; }
+    /// If the attempt was sent before `producer` finished, as in a chain, returns that time, from which it then counts.
+    std::optional<uint64_t> DeferDispatch(uint32_t attempt_id, const StageTailRecorder& producer);
     /// A task that was not dispatched, such as a relay's merge, finishes at the `arrival_time` of its result.
     void RecordTask(const proto::TaskProfile& task, uint64_t arrival_time);
     /// Sets the tail of `stage`, relative to its start_microseconds. Does nothing if no task was recorded.
@@ -34,6 +37,7 @@ private:
 
     absl::flat_hash_map<uint32_t, uint64_t> dispatch_times_;  ///< Of the attempts without a result, by attempt_id.
     absl::flat_hash_map<std::string, WorkerTotals> workers_;
+    uint64_t deferred_dispatch_time_ = 0;
 };
 
 }  // namespace splitplan

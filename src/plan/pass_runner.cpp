@@ -47,7 +47,11 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "view_local_periods",
     "view_time_buckets",
     // coordinator
+    "chain_stages",
     "overlap_head_read",
+    "partition_uploads",
+    "replica_groups",
+    "scan_cache",
     // worker: passes
     "add_rank_filters",
     "choose_build_sides",

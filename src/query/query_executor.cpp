@@ -5,6 +5,7 @@
 #include <ranges>
 #include <thread>
 
+#include "base/fast_path_metrics.hpp"
 #include "base/thread.hpp"
 #include "bridge/unit_reader.hpp"
 #include "query/scheduler_events.hpp"
@@ -59,7 +60,7 @@ proto::QuerySummary QueryExecutor::RunQuery() {
         }
         scheduler_.Advance(now);
         if (!std::exchange(has_started, true)) {
-            listener_.ReportStartedTasks();
+            listener_.ReportStartedTasks([this] { dispatcher_.CancelCalls(); });
         }
         const bool has_result = scheduler_.GetNextResult() != nullptr;
         HandleOutcomes(has_result ? SchedulerDuration() : scheduler_.GetNextCheckTime() - SchedulerClock::now());
@@ -87,25 +88,52 @@ QueryProgress QueryExecutor::GetProgress() const {
     return progress;
 }
 
+proto::RunTasksRequest QueryExecutor::BuildRequest(const StageState& stage) const {
+    proto::RunTasksRequest request = BuildStageRequest(query_, scheduler_.GetGraph(), stage);
+    *request.mutable_priority() =
+        BuildQueryPriority(query_, summary_.statistics(), CountThreads(scheduler_.GetWorkers()), SchedulerClock::now());
+    return request;
+}
+
+proto::Task QueryExecutor::PrepareTask(const StageState& stage, const TaskAssignment& assignment) {
+    const AttemptPart& part = assignment.part;
+    if (part.relay == part.worker && !part.worker->GetClient().IsConnected()) {
+        part.worker->GetScannedRowGroups().ClearRowGroups();  // The worker may have restarted.
+    }
+    listener_.RecordDispatch(stage.stage->stage_id(), part.attempt_id);
+    return BuildTask(scheduler_.GetGraph(), *stage.stage, assignment);
+}
+
 void QueryExecutor::StartTasks(const StageState& stage, std::vector<TaskAssignment> assignments) {
-    const TaskGraph& graph = scheduler_.GetGraph();
-    std::vector<TaskDispatch> dispatches;
+    std::map<const UploadParts*, std::vector<TaskDispatch>> dispatches_by_parts;
     for (const TaskAssignment& assignment : assignments) {
         const AttemptPart& part = assignment.part;
-        if (part.relay == part.worker && !part.worker->GetClient().IsConnected()) {
-            part.worker->GetScannedRowGroups().ClearRowGroups();  // The worker may have restarted.
-        }
-        listener_.RecordDispatch(stage.stage->stage_id(), part.attempt_id);
+        auto& dispatches = dispatches_by_parts[upload_partitioner_.FindParts(stage, assignment.task->task_index)];
         dispatches.push_back(
-            {.task = BuildTask(graph, *stage.stage, assignment),
+            {.task = PrepareTask(stage, assignment),
              .worker = part.worker,
              .relay = part.relay,
              .is_mergeable = !assignment.is_retry && part.worker == assignment.task->preferred_worker});
     }
-    proto::RunTasksRequest request = BuildStageRequest(query_, graph, stage);
-    *request.mutable_priority() =
-        BuildQueryPriority(query_, summary_.statistics(), CountThreads(scheduler_.GetWorkers()), SchedulerClock::now());
-    dispatcher_.StartTasks(std::move(request), FindRelayMergeStage(query_.plan, *stage.stage), std::move(dispatches));
+    for (auto& [parts, dispatches] : dispatches_by_parts) {
+        proto::RunTasksRequest request = BuildRequest(stage);
+        for (proto::TaskInput& input : *request.mutable_complete_inputs()) {
+            if (parts != nullptr && parts->contains(input.input_id())) {
+                *input.mutable_upload() = parts->at(input.input_id()).description;
+            }
+        }
+        dispatcher_.StartTasks(std::move(request), FindRelayMergeStage(query_.plan, *stage.stage),
+                               std::move(dispatches));
+    }
+}
+
+void QueryExecutor::StartChain(std::span<const ChainedAssignment> chain) {
+    CountFastPathUse("chain_stages");
+    std::vector<proto::RunTasksRequest> requests;
+    for (const auto& [stage, assignment] : chain) {
+        *requests.emplace_back(BuildRequest(*stage)).add_tasks() = PrepareTask(*stage, assignment);
+    }
+    dispatcher_.StartChain(chain[0].assignment.part.worker, std::move(requests));
 }
 
 void QueryExecutor::RestartResult() { listener_.RestartResult(); }

@@ -3,6 +3,7 @@
 
 #include "bridge/batch_buffer.hpp"
 #include "query/cache/cached_stages.hpp"
+#include "query/upload_partitioner.hpp"
 #include "scheduler/query_scheduler.hpp"
 #include "transport/task_dispatcher.hpp"
 
@@ -23,8 +24,9 @@ public:
     virtual void ReportProgress(const QueryProgress& progress) = 0;
     /// Called for each task attempt, before it is sent to its worker.
     virtual void RecordDispatch(uint32_t stage_id, uint32_t attempt_id) {}
-    /// Called once the first tasks have been sent, before any result. They keep running while it blocks.
-    virtual void ReportStartedTasks() {}
+    /// Called once the first tasks have been sent, before any result. They keep running while it blocks,
+    /// unless any thread calls `cancel_tasks` meanwhile. The next ReportProgress must then throw.
+    virtual void ReportStartedTasks(const std::function<void()>& cancel_tasks) {}
     /// Called for each profile in a task result, when it arrives.
     virtual void RecordTask(const proto::TaskProfile& profile) {}
     /// Announces the size of the next AppendResult, before the batches are fetched.
@@ -52,6 +54,7 @@ public:
 
 private:
     void StartTasks(const StageState& stage, std::vector<TaskAssignment> assignments) override;
+    void StartChain(std::span<const ChainedAssignment> chain) override;
     void AbandonAttempt(uint32_t attempt_id) override { dispatcher_.AbandonAttempt(attempt_id); }
     void StartProbe(const std::shared_ptr<WorkerStatus>& worker) override { ProbeWorker(worker); }
     void RestartResult() override;
@@ -60,6 +63,9 @@ private:
     void ReportRetry(const StageState& stage, const TaskState& task) override;
     void ReportCompleteStage(const StageState& stage, const WorkerStatus& last_worker) override;
 
+    [[nodiscard]] proto::RunTasksRequest BuildRequest(const StageState& stage) const;
+    /// Records the dispatch of `assignment`, and returns its message.
+    proto::Task PrepareTask(const StageState& stage, const TaskAssignment& assignment);
     [[nodiscard]] QueryProgress GetProgress() const;
     void HandleOutcomes(SchedulerDuration timeout);
     void DeliverResult(const TaskState& task);
@@ -74,6 +80,7 @@ private:
     RowCountObserver observe_row_count_;
     proto::QuerySummary summary_;
     CachedStages cached_stages_{query_, *summary_.mutable_statistics()};
+    UploadPartitioner upload_partitioner_{query_, [this] { listener_.ReportProgress(GetProgress()); }};
     QueryScheduler scheduler_;
     TaskDispatcher dispatcher_;
 };

@@ -4,7 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/digest.hpp"
+#include "base/fast_path_metrics.hpp"
 #include "catalog/membership.hpp"
+#include "plan/pass_names.hpp"
+#include "plan/pass_runner.hpp"
 
 namespace splitplan {
 namespace {
@@ -58,6 +61,15 @@ private:
         query.batch_segment_count = resources_.limits.scan_batch_segments;
         query.start_time = start_time_;
         query.expected_service = resources_.cost_history->EstimateService(query);
+        const PlanSettings& settings = query.request_prototype.settings();
+        // A background query reads its rows once, from the workers that have them for other queries.
+        if (!query.request_prototype.is_background() && !IsPassDisabled(settings, "replica_groups")) {
+            query.replicated_scans = FindReplicatedScans(query, *resources_.worker_pool.ListRegisteredWorkers());
+        }
+        if (!query.replicated_scans.empty()) {
+            CountFastPathUse("replica_groups");
+        }
+        query.chains_stages = !IsPassDisabled(settings, "chain_stages");
         // The suffix separates the units of this run from those of any other with the same query_id.
         query.request_prototype.mutable_query_id()->append("." + GenerateRandomId(8));
         query.request_prototype.set_exchange_version(kExchangeVersion);
@@ -88,6 +100,11 @@ private:
 };
 
 }  // namespace
+
+bool IsPassDisabled(const PlanSettings& settings, std::string_view name) {
+    const auto names = settings.find(kDisabledPassesSettingName);
+    return names != settings.end() && std::ranges::count(SplitPassNames(names->second), name) > 0;
+}
 
 proto::QuerySummary RunQuery(const QueryResources& resources, const QueryPlan& plan, QuerySink& sink) {
     return QueryRunner(resources, plan, sink).RunWithRestarts();

@@ -4,6 +4,7 @@
 #include <duckdb/common/types.hpp>
 
 #include "base/error.hpp"
+#include "plan/plan_codec.hpp"
 #include "query/query_executor.hpp"
 #include "query/query_limits.hpp"
 #include "scheduler/cost_history.hpp"
@@ -39,6 +40,9 @@ public:
     /// Precedes the tasks of each start and restart, and withdraws the output of any earlier one.
     virtual void OpenResult(const StagedQuery& staged) = 0;
 };
+
+/// Returns true if the `settings` of a query turn off the fast path `name`.
+bool IsPassDisabled(const PlanSettings& settings, std::string_view name);
 
 /// Returns once `sink` has received the whole result.
 proto::QuerySummary RunQuery(const QueryResources& resources, const QueryPlan& plan, QuerySink& sink);

@@ -109,11 +109,15 @@ const ResolvedScan& ScanResolver::FindOrPruneSegments(const proto::StageScan& sc
     const std::string serialized_key = key.SerializeAsString();
     if (!resolved_scans_.contains(serialized_key)) {
         constexpr uint32_t kSegmentsPerSplitLeaf = 16;
-        ResolvedScan resolved{.segments = {database_.GetManifests(),
-                                           GetRoot(snapshot, scan),
-                                           {scan.ranges().begin(), scan.ranges().end()},
-                                           batch_segment_count_ / kSegmentsPerSplitLeaf},
-                              .table_segment_count = CountUnprunedSegments(snapshot, scan)};
+        ManifestStore& manifests = database_.GetManifests();
+        const proto::NodeReference& root = GetRoot(snapshot, scan);
+        std::vector<proto::ColumnRange> ranges(scan.ranges().begin(), scan.ranges().end());
+        const size_t max_node_count = batch_segment_count_ / kSegmentsPerSplitLeaf;
+        ResolvedScan resolved{
+            .pruned_scan = cache_ != nullptr
+                               ? cache_->PruneSegments(cache_owner_, manifests, root, std::move(ranges), max_node_count)
+                               : std::make_shared<PrunedScan>(manifests, root, std::move(ranges), max_node_count),
+            .table_segment_count = CountUnprunedSegments(snapshot, scan)};
         if (ReadsViewParts(scan)) {
             view_segment_covers_.push_back(resolved.segments);
         }

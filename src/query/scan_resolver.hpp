@@ -4,6 +4,7 @@
 #include <map>
 
 #include "proto/plan.pb.h"
+#include "query/scan_cache.hpp"
 #include "rpc/authentication.hpp"
 #include "storage/database.hpp"
 #include "storage/segment_cover.hpp"
@@ -11,7 +12,8 @@
 namespace splitplan {
 
 struct ResolvedScan {
-    SegmentCover segments;
+    std::shared_ptr<const PrunedScan> pruned_scan;
+    const SegmentCover& segments = pruned_scan->segments;
     uint64_t table_segment_count = 0;
 };
 
@@ -26,6 +28,11 @@ public:
           snapshot_(std::move(snapshot)),
           batch_segment_count_(batch_segment_count) {}
 
+    /// Makes later scans share their segments and statistics with those of other queries with the same `owner`.
+    void UseCache(ScanCache& cache, std::string owner) {
+        cache_ = &cache;
+        cache_owner_ = std::move(owner);
+    }
     /// Throws PERMISSION_DENIED, SCHEMA_CHANGED or SNAPSHOT_NOT_FOUND. Equal scans are pruned once.
     const ResolvedScan& ResolveScan(const proto::StageScan& scan);
     /// Returns the materialized views of a base table in the snapshot that `scan` reads. Throws as ResolveScan does.
@@ -49,6 +56,8 @@ private:
     const Principal& principal_;
     std::shared_ptr<const Snapshot> snapshot_;
     uint32_t batch_segment_count_;
+    ScanCache* cache_ = nullptr;
+    std::string cache_owner_;
     std::map<uint64_t, std::shared_ptr<const Snapshot>> past_snapshots_;
     std::map<std::string, ResolvedScan> resolved_scans_;
     std::vector<SegmentCover> view_segment_covers_;

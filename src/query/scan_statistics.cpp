@@ -26,15 +26,20 @@ std::optional<uint64_t> MeasureIntegerRange(const ResolvedScan& scan, uint32_t c
     return minimum <= maximum && width < UINT64_MAX ? std::optional(width + 1) : std::nullopt;
 }
 
-proto::ColumnRange FindColumnRange(ScanResolver& scans, const proto::StageScan& scan, uint32_t column_id) {
+proto::ColumnRange MergeColumnRanges(const SegmentCover& segments, uint32_t column_id) {
     std::optional<ColumnRanges> ranges;
-    scans.ResolveScan(scan).segments.VisitEntries([&](const auto& entry) {
+    segments.VisitEntries([&](const auto& entry) {
         if (!ranges) {
             *ranges.emplace().Add() = GetRange(entry.column_ranges(), column_id);
         }
         WidenRanges(*ranges, entry.column_ranges());
     });
     return GetRange(ranges.value_or(ColumnRanges()), column_id);
+}
+
+proto::ColumnRange FindColumnRange(ScanResolver& scans, const proto::StageScan& scan, uint32_t column_id) {
+    const PrunedScan& pruned = *scans.ResolveScan(scan).pruned_scan;
+    return pruned.column_ranges.GetValue(column_id, [&] { return MergeColumnRanges(pruned.segments, column_id); });
 }
 
 /// Returns the fraction of the integers in `bounds` that all `ranges` on its column contain.
@@ -63,8 +68,7 @@ double MeasureOverlap(const proto::ColumnRange& bounds,
 }
 
 /// Uses only the most selective column of each segment, because columns can be correlated.
-double EstimateRangeSelectivity(ScanResolver& scans, const proto::StageScan& scan) {
-    const ResolvedScan& resolved = scans.ResolveScan(scan);
+double EstimateRangeSelectivity(const ResolvedScan& resolved, const proto::StageScan& scan) {
     double row_count = 0;
     resolved.segments.VisitEntries([&](const auto& entry) {
         double overlap = 1;
@@ -90,7 +94,9 @@ void ProvideScanStatistics(ScanResolver& scans, StagePlannerOptions& options) {
         scans.ResolveScan(scan).segments.VisitEntries(absl::Overload{visit_subtree, visit_segment});
     };
     options.count_range_values = [&](const proto::StageScan& scan, uint32_t column_id) {
-        return MeasureIntegerRange(scans.ResolveScan(scan), column_id);
+        const ResolvedScan& resolved = scans.ResolveScan(scan);
+        return resolved.pruned_scan->integer_ranges.GetValue(column_id,
+                                                             [&] { return MeasureIntegerRange(resolved, column_id); });
     };
     options.estimate_distinct_count = [&](const proto::StageScan& scan, uint32_t column_id) {
         return EstimateDistinctCount(FindColumnRange(scans, scan, column_id).distinct_sketch());
@@ -100,7 +106,11 @@ void ProvideScanStatistics(ScanResolver& scans, StagePlannerOptions& options) {
         return ReadsRowIds(scan.column_ids()) ? GetRange(ColumnRanges(), column_id)
                                               : FindColumnRange(scans, scan, column_id);
     };
-    options.estimate_range_selectivity = std::bind_front(EstimateRangeSelectivity, std::ref(scans));
+    options.estimate_range_selectivity = [&](const proto::StageScan& scan) {
+        const ResolvedScan& resolved = scans.ResolveScan(scan);
+        return resolved.pruned_scan->range_selectivity.GetValue(
+            0, [&] { return EstimateRangeSelectivity(resolved, scan); });
+    };
 }
 
 proto::TableDescription AddDistinctCounts(const Snapshot& snapshot, proto::TableDescription table) {

@@ -141,7 +141,7 @@ void RecordScannedRowGroups(const StageState& stage) {
         if (task.merged_task_index ||
             (task.has_started && task.output.size() == 1 && task.output[0].worker == task.preferred_worker)) {
             for (const RowGroupReference& row_group : task.row_groups) {
-                task.preferred_worker->GetScannedRowGroups().AddRowGroup(row_group.placement_hash);
+                task.preferred_worker->GetScannedRowGroups().AddRowGroup(row_group.identity_hash);
             }
         }
     }

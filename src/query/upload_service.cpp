@@ -52,7 +52,8 @@ grpc::Status UploadService::FetchBatches(grpc::ServerContext* context, const pro
                                          grpc::ServerWriter<proto::BatchList>* writer) {
     return HandleCall([&] {
         AuthenticateNode(*context, security_);
-        const auto upload = store_.FindUpload(request->user(), request->upload().digest());
+        auto upload = store_.FindUpload(request->user(), request->upload().digest());
+        upload = upload ? upload : parts_.FindUpload(request->user(), request->upload().digest());
         if (!upload) {
             throw Error(ErrorCode::kUnitLost, "the coordinator does not hold input_id={} of query_id={}",
                         request->upload().input_id(), request->query_id());
@@ -135,6 +136,12 @@ bool QueryUploads::TryVisitRows(uint32_t input_id, const duckdb::vector<duckdb::
         }
     }
     return true;
+}
+
+uint64_t QueryUploads::CountPartitioning(const std::shared_ptr<const BatchBuffer>& batches) const {
+    const MutexLock lock(service_.mutex_);
+    std::erase_if(service_.partitioning_counts_, [](const auto& entry) { return entry.first.expired(); });
+    return ++service_.partitioning_counts_[batches];
 }
 
 void QueryUploads::StoreCompleteUploads() {

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "base/mutex.hpp"
 #include "bridge/batch_buffer.hpp"
 #include "bridge/upload_receiver.hpp"
 #include "bridge/upload_store.hpp"
@@ -29,6 +30,10 @@ private:
     QueryLimits limits_;
     BatchStorage storage_;
     UploadStore<const BatchBuffer> store_;
+    UploadStore<const BatchBuffer> parts_{/*capacity_bytes=*/0};  ///< Keeps only those that a query holds.
+    Mutex mutex_;
+    std::map<std::weak_ptr<const BatchBuffer>, uint64_t, std::owner_less<>> partitioning_counts_
+        ABSL_GUARDED_BY(mutex_);
 };
 
 /// Receives the uploads of one query and protects them from eviction for this object's lifetime. Not thread-safe.
@@ -51,6 +56,15 @@ public:
     /// Decodes the complete upload `input_id` chunk by chunk. Returns false if it exceeds `max_row_count` or 4 MiB.
     bool TryVisitRows(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types, uint64_t max_row_count,
                       const std::function<void(duckdb::DataChunk& rows)>& visit) const;
+
+    [[nodiscard]] BatchStorage& GetStorage() const { return service_.storage_; }
+    /// Lets workers fetch a part of an upload by its `digest`, for as long as the result is held.
+    [[nodiscard]] std::shared_ptr<const BatchBuffer> ServePart(const std::string& digest,
+                                                               std::shared_ptr<const BatchBuffer> batches) const {
+        return service_.parts_.InsertUpload(user_, digest, std::move(batches));
+    }
+    /// Records that a query partitions the upload with `batches`. Returns how many times that has happened.
+    [[nodiscard]] uint64_t CountPartitioning(const std::shared_ptr<const BatchBuffer>& batches) const;
 
 private:
     void StoreCompleteUploads();

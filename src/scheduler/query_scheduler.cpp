@@ -5,6 +5,7 @@
 #include "scheduler/late_attempts.hpp"
 #include "scheduler/merge_stages.hpp"
 #include "scheduler/retry_policy.hpp"
+#include "scheduler/stage_chains.hpp"
 
 namespace splitplan {
 namespace {
@@ -60,6 +61,7 @@ void QueryScheduler::Advance(SchedulerTime now) {
         });
     }
     StartRunnableTasks(is_check_due, now);
+    StartChains(now);
 }
 
 void QueryScheduler::StartRunnableTasks(bool should_hedge, SchedulerTime now) {
@@ -106,8 +108,9 @@ bool QueryScheduler::PrepareStage(StageState& stage, SchedulerTime now) {
                                    .stage = *stage.stage,
                                    .workers = RefreshWorkers(),
                                    .routes = routes_,
+                                   .replica_groups = worker_pool_.GetReplicaGroups(),
                                    .now = now};
-    TaskGraph::AddTasks(stage, CreateTasks(placement, row_groups, std::move(cached_tasks)));
+    TaskGraph::AddTasks(stage, CreateTasks(placement, std::move(row_groups), std::move(cached_tasks)));
     return !stage.IsComplete() && !stage.pending_task_indexes.empty();
 }
 
@@ -152,6 +155,7 @@ std::vector<TaskState*> QueryScheduler::SelectPendingTasks(StageState& stage, co
 
 void QueryScheduler::StartAttempts(StageState& stage, const std::vector<TaskState*>& tasks, const WorkerList& workers,
                                    SchedulerTime now) {
+    const bool can_start_chain = CanStartChain(query_, graph_, stage);
     std::vector<TaskAssignment> assignments;
     for (TaskState* task : tasks) {
         const WorkerList candidates = task->has_started ? ListCandidateWorkers(*task, workers, now) : WorkerList();
@@ -175,9 +179,41 @@ void QueryScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
         }
         TaskGraph::AddAttempt(stage, *task, std::move(attempt));
     }
-    if (!assignments.empty()) {
+    if (can_start_chain && assignments.size() == 1) {
+        chain_heads_.emplace(stage.stage->stage_id(), std::move(assignments[0]));
+    } else if (!assignments.empty()) {
         actions_.StartTasks(stage, std::move(assignments));
     }
+}
+
+void QueryScheduler::StartChains(SchedulerTime now) {
+    std::map<std::shared_ptr<WorkerStatus>, std::set<uint32_t>> head_ids_by_worker;
+    for (const auto& [stage_id, assignment] : chain_heads_) {
+        head_ids_by_worker[assignment.part.worker].insert(stage_id);
+    }
+    for (const auto& [worker, head_ids] : head_ids_by_worker) {
+        std::vector<ChainedAssignment> chain;
+        for (const uint32_t stage_id : FindStageChain(graph_, head_ids)) {
+            chain.push_back(AssignChainedTask(graph_.GetStages()[stage_id], worker, now));
+        }
+        if (!chain.empty()) {
+            actions_.StartChain(chain);
+        }
+    }
+    for (auto& [stage_id, assignment] : std::exchange(chain_heads_, {})) {
+        actions_.StartTasks(graph_.GetStages()[stage_id], {std::move(assignment)});
+    }
+}
+
+ChainedAssignment QueryScheduler::AssignChainedTask(StageState& stage, const std::shared_ptr<WorkerStatus>& worker,
+                                                    SchedulerTime now) {
+    if (auto head = chain_heads_.extract(stage.stage->stage_id())) {
+        return {.stage = &stage, .assignment = std::move(head.mapped())};
+    }
+    TaskGraph::AddTasks(stage, {TaskState{.preferred_worker = worker}});
+    const AttemptPart part{.attempt_id = next_attempt_id_++, .worker = worker, .relay = worker};
+    TaskGraph::AddAttempt(stage, stage.tasks[0], {.start_time = now, .parts = {part}});
+    return {.stage = &stage, .assignment = {.task = stage.tasks.data(), .part = part}};
 }
 
 void QueryScheduler::HandleOutcome(TaskOutcome outcome, SchedulerTime now) {

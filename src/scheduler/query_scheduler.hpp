@@ -16,6 +16,12 @@ struct TaskAssignment {
     bool is_retry = false;
 };
 
+/// The only task of a stage in a chain.
+struct ChainedAssignment {
+    const StageState* stage = nullptr;
+    TaskAssignment assignment;
+};
+
 /// Carries out a scheduler's decisions, on real or simulated workers. No method can block or call the scheduler, except
 /// for its const methods.
 class SchedulerActions {
@@ -24,6 +30,8 @@ public:
 
     /// Each assignment must later be covered by a TaskOutcome, unless it is abandoned.
     virtual void StartTasks(const StageState& stage, std::vector<TaskAssignment> assignments) = 0;
+    /// Like StartTasks, for tasks that one worker runs in turn. Required if ExecutableQuery::chains_stages is set.
+    virtual void StartChain(std::span<const ChainedAssignment> chain) {}
     virtual void AbandonAttempt(uint32_t attempt_id) = 0;
     /// A ProbeFunction.
     virtual void StartProbe(const std::shared_ptr<WorkerStatus>& worker) = 0;
@@ -79,6 +87,10 @@ private:
     std::vector<TaskState*> SelectPendingTasks(StageState& stage, const WorkerList& workers, SchedulerTime now);
     void StartAttempts(StageState& stage, const std::vector<TaskState*>& tasks, const WorkerList& workers,
                        SchedulerTime now);
+    /// Starts `chain_heads_`, with the consumers that can share their calls.
+    void StartChains(SchedulerTime now);
+    ChainedAssignment AssignChainedTask(StageState& stage, const std::shared_ptr<WorkerStatus>& worker,
+                                        SchedulerTime now);
     void HandleFailure(StageState& stage, TaskState& task, const AttemptPart& part, const TaskOutcome& outcome,
                        SchedulerTime now);
     void DiscardOutputOfWorkers(const std::set<std::string>& addresses);
@@ -94,6 +106,8 @@ private:
     size_t delivered_task_count_ = 0;
     /// By stage_id: how long each finished task of a running scan took.
     std::map<uint32_t, std::vector<TaskLatency>> scan_latencies_;
+    /// By stage_id: the attempts that the current call of Advance has created and not yet started.
+    std::map<uint32_t, TaskAssignment> chain_heads_;
     FetchFailures fetch_failures_;
     QueryRoutes routes_;
     TaskGraph graph_;

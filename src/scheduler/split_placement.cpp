@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <ranges>
+#include <set>
 
 #include "base/digest.hpp"
 
@@ -116,15 +117,30 @@ std::vector<RowGroupReference> ListRowGroups(const SegmentList& segments) {
         for (const uint32_t row_count : segment.row_group_row_counts()) {
             if (segment.selected_row_groups().empty() ||
                 std::ranges::binary_search(segment.selected_row_groups(), index)) {
+                const uint64_t hash = ComputeChecksum(segment.object_key(), index);
                 row_groups.push_back({.segment = &segment,
                                       .row_group_index = index,
                                       .row_count = row_count,
-                                      .placement_hash = ComputeChecksum(segment.object_key(), index)});
+                                      .identity_hash = hash,
+                                      .placement_hash = hash});
             }
             ++index;
         }
     }
     return row_groups;
+}
+
+void ColocateSmallRowGroups(std::span<RowGroupReference> row_groups, size_t worker_count) {
+    constexpr uint64_t kMaxSmallSegmentRowCount = 1 << 19;
+    std::set<std::string_view> partition_values;
+    for (const RowGroupReference& row_group : row_groups) {
+        partition_values.insert(row_group.segment->partition_value());
+    }
+    for (RowGroupReference& row_group : row_groups) {
+        if (partition_values.size() >= worker_count && row_group.segment->row_count() <= kMaxSmallSegmentRowCount) {
+            row_group.placement_hash = ComputeChecksum(row_group.segment->partition_value());
+        }
+    }
 }
 
 uint64_t GetScanWeight(const RowGroupReference& row_group) { return row_group.row_count + kRowGroupOpenWeight; }
@@ -143,7 +159,7 @@ void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::
             segment = row_group.segment;
             split = splits.Add();
             CopyScannedFields(*segment, *split->mutable_segment());
-            if (scanned_row_groups == nullptr || !scanned_row_groups->ContainsRowGroup(row_group.placement_hash)) {
+            if (scanned_row_groups == nullptr || !scanned_row_groups->ContainsRowGroup(row_group.identity_hash)) {
                 *split->mutable_segment()->mutable_block_checksums() = segment->block_checksums();
             }
             split->set_first_row_group(row_group.row_group_index);

@@ -17,11 +17,15 @@ struct RowGroupReference {
     const proto::Segment* segment = nullptr;
     uint32_t row_group_index = 0;
     uint32_t row_count = 0;
-    uint64_t placement_hash = 0;
+    uint64_t identity_hash = 0;
+    uint64_t placement_hash = 0;  ///< Ranks the workers. It equals `identity_hash` unless row groups are colocated.
 };
 
 /// `segments` must outlive the result.
 std::vector<RowGroupReference> ListRowGroups(const SegmentList& segments);
+
+/// Gives the small row groups of a partition one placement_hash, if that leaves every worker some partitions.
+void ColocateSmallRowGroups(std::span<RowGroupReference> row_groups, size_t worker_count);
 
 /// Returns the cost of scanning `row_group`, in rows: its row count plus a fixed cost for opening it.
 uint64_t GetScanWeight(const RowGroupReference& row_group);

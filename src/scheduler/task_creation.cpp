@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "base/digest.hpp"
 #include "scheduler/merge_stages.hpp"
@@ -32,12 +33,6 @@ std::vector<WorkerLoad> EstimateLoads(const WorkerList& workers, SchedulerTime n
         return WorkerLoad{.backlog = worker->EstimateBacklog(now), .uptime = now - worker->GetJoinTime()};
     });
     return loads;
-}
-
-/// The tasks of the last stage depend only on the membership, so that another coordinator can reproduce its result.
-/// So do those of a table's broadcast, which workers cache by its units.
-bool HasFixedPlacement(const ExecutableQuery& query, const proto::Stage& stage) {
-    return std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size()) || stage.has_broadcast_table_id();
 }
 
 /// Packing saves CPU time, but reads more copies of the row groups and uses fewer threads. That pays once tasks queue.
@@ -88,6 +83,41 @@ std::vector<TaskState> CreateScanTasks(const ExecutableQuery& query,
     return tasks;
 }
 
+/// Returns the workers among which the replicated row groups of `scan` are divided.
+WorkerList SelectReplicas(const StagePlacement& placement, const ReplicatedScan& scan) {
+    const auto& [query, graph, stage, workers, routes, replica_groups, now] = placement;
+    const auto get_thread_count = [](const auto& worker) { return worker->GetDescription().thread_count; };
+    // Fixed tasks can run on any one worker, if all would divide them alike.
+    const bool is_fixed = HasFixedPlacement(query, stage) &&
+                          (scan.worker_count > 1 ||
+                           std::ranges::adjacent_find(workers, std::not_equal_to(), get_thread_count) != workers.end());
+    const WorkerList candidates = is_fixed ? workers : SelectUsableWorkers(workers, [](const auto&) {}, now);
+    const auto indexes = is_fixed ? RankReplicas(scan.group_hash, ListNameHashes(candidates), scan.worker_count)
+                                  : replica_groups.SelectWorkers(query, scan, candidates,
+                                                                 ComputeShares(EstimateLoads(candidates, now)), now);
+    WorkerList replicas(indexes.size());
+    std::ranges::transform(indexes, replicas.begin(), [&](size_t index) { return candidates[index]; });
+    return replicas;
+}
+
+/// Removes the replicated members of `row_groups`, and returns their tasks.
+std::vector<TaskState> CreateReplicaTasks(const StagePlacement& placement, const ReplicatedScan& scan,
+                                          const ScanTaskLimits& limits, std::vector<RowGroupReference>& row_groups) {
+    const auto replicated_row_groups = std::ranges::stable_partition(
+        row_groups, [&](const RowGroupReference& row_group) { return !IsReplicated(scan, *row_group.segment); });
+    if (replicated_row_groups.empty()) {
+        return {};
+    }
+    auto tasks = CreateScanTasks(placement.query, replicated_row_groups, limits, SelectReplicas(placement, scan),
+                                 HasFixedPlacement(placement.query, placement.stage), placement.now);
+    row_groups.erase(replicated_row_groups.begin(), row_groups.end());
+    // A repeated task goes to the first other worker of the group.
+    for (RowGroupReference& row_group : tasks | std::views::transform(&TaskState::row_groups) | std::views::join) {
+        row_group.placement_hash = scan.group_hash;
+    }
+    return tasks;
+}
+
 /// Gives the row groups of unresponsive workers to their next choices, as separate tasks. Each task then belongs to the
 /// group in which it runs, so its output is merged there and needs no connection between groups.
 std::vector<TaskState> AvoidUnresponsiveWorkers(std::vector<TaskState> tasks, const StagePlacement& placement) {
@@ -131,7 +161,7 @@ std::vector<uint64_t> CountPartitionRows(const ExecutableQuery& query, const Tas
 
 /// Creates tasks for each group that produced input. Those for one partition range are in one column.
 std::vector<TaskState> CreateMergeTasks(const StagePlacement& placement) {
-    const auto& [query, graph, stage, workers, routes, now] = placement;
+    const auto& [query, graph, stage, workers, routes, replica_groups, now] = placement;
     std::set<uint32_t> group_indexes;
     for (const TaskState& task : graph.GetProducer(stage.inputs(0)).tasks) {
         group_indexes.insert(task.group_index);
@@ -183,7 +213,7 @@ std::vector<PartitionRange> GroupProducerTasks(const TaskGraph& graph, const pro
 
 /// A SINGLE stage, and a scan of no segments, have no partitions and so get one task.
 std::vector<TaskState> CreatePartitionTasks(const StagePlacement& placement) {
-    const auto& [query, graph, stage, workers, routes, now] = placement;
+    const auto& [query, graph, stage, workers, routes, replica_groups, now] = placement;
     const std::vector<uint64_t> row_counts = CountPartitionRows(query, graph, stage);
     const auto column_offsets = LocateInputPartitions(graph, stage);
     std::vector<TaskState> tasks;
@@ -209,14 +239,26 @@ std::vector<TaskState> CreatePartitionTasks(const StagePlacement& placement) {
 
 }  // namespace
 
-std::vector<TaskState> CreateTasks(const StagePlacement& placement, std::span<const RowGroupReference> row_groups,
+std::vector<TaskState> CreateTasks(const StagePlacement& placement, std::vector<RowGroupReference> row_groups,
                                    std::vector<TaskState> cached_tasks) {
-    const auto& [query, graph, stage, workers, routes, now] = placement;
+    const auto& [query, graph, stage, workers, routes, replica_groups, now] = placement;
     if (stage.is_merge()) {
         return CreateMergeTasks(placement);
     }
     const ScanTaskLimits limits = ChooseScanTaskLimits(query, stage, CountBroadcastRows(query, graph, stage));
-    auto scan_tasks = CreateScanTasks(query, row_groups, limits, workers, HasFixedPlacement(query, stage), now);
+    std::vector<TaskState> scan_tasks;
+    if (const ReplicatedScan* scan = query.FindReplicatedScan(stage)) {
+        scan_tasks = CreateReplicaTasks(placement, *scan, limits, row_groups);
+    }
+    if (HasPartitionableUpload(query, stage)) {
+        // Each small run of a partition spans all its cluster keys, so it needs all the upload's rows for the
+        // partition.
+        ColocateSmallRowGroups(row_groups, workers.size());
+    }
+    if (!row_groups.empty()) {
+        std::ranges::move(CreateScanTasks(query, row_groups, limits, workers, HasFixedPlacement(query, stage), now),
+                          std::back_inserter(scan_tasks));
+    }
     if (&stage != &*query.plan.stages().rbegin()) {
         scan_tasks = AvoidUnresponsiveWorkers(std::move(scan_tasks), placement);
     }

@@ -12,11 +12,12 @@ struct StagePlacement {
     const proto::Stage& stage;  ///< Its inputs must be complete.
     const WorkerList& workers;  ///< Must not be empty.
     const QueryRoutes& routes;
+    ReplicaGroups& replica_groups;
     SchedulerTime now;
 };
 
 /// Returns `cached_tasks` and the tasks that scan `row_groups` or read the stage's partitions. There is at least one.
-std::vector<TaskState> CreateTasks(const StagePlacement& placement, std::span<const RowGroupReference> row_groups,
+std::vector<TaskState> CreateTasks(const StagePlacement& placement, std::vector<RowGroupReference> row_groups,
                                    std::vector<TaskState> cached_tasks);
 
 struct PartAssignment {

@@ -111,6 +111,29 @@ ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::S
             .prefers_slices = output_share <= kMaxAggregatedShare && CanAggregateByClusterKey(stage)};
 }
 
+std::chrono::duration<double> EstimateScanTime(const ExecutableQuery& query, const proto::Stage& stage,
+                                               uint64_t row_count, uint64_t row_group_count) {
+    constexpr std::chrono::microseconds kRowGroupOpenTime{50};
+    const uint64_t min_weight = ChooseScanTaskLimits(query, stage, /*broadcast_row_count=*/0).min_weight;
+    return (std::chrono::milliseconds(kMinWorkPerFixedCost * kTaskStartMilliseconds) *
+            (static_cast<double>(row_count) / static_cast<double>(min_weight))) +
+           (kRowGroupOpenTime * row_group_count * query.row_cost_factor);
+}
+
+bool HasFixedPlacement(const ExecutableQuery& query, const proto::Stage& stage) {
+    return std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size()) || stage.has_broadcast_table_id();
+}
+
+bool IsPartitionableUpload(const ExecutableQuery& query, const proto::StageInput& input) {
+    constexpr uint64_t kMinRowCount = 250'000;
+    return !input.join_keys().empty() &&
+           query.uploads_by_digest.at(input.upload_digest()).row_count() >= kMinRowCount / query.row_cost_factor;
+}
+
+bool HasPartitionableUpload(const ExecutableQuery& query, const proto::Stage& stage) {
+    return std::ranges::any_of(stage.inputs(), std::bind_front(IsPartitionableUpload, std::cref(query)));
+}
+
 uint32_t ChooseParallelism(uint32_t thread_count, double backlog) {
     return static_cast<uint32_t>(std::ceil(thread_count / std::max(1.0, backlog / kMinWaitPerRunTime)));
 }

@@ -22,6 +22,18 @@ struct ScanTaskLimits {
 ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::Stage& stage,
                                     uint64_t broadcast_row_count);
 
+/// Returns the CPU time that the cost model gives some of the rows and row groups of `stage`.
+std::chrono::duration<double> EstimateScanTime(const ExecutableQuery& query, const proto::Stage& stage,
+                                               uint64_t row_count, uint64_t row_group_count);
+
+/// The tasks of the last stage depend only on the membership, so that another coordinator can reproduce its result.
+/// So do those of a table's broadcast, which workers cache by its units.
+bool HasFixedPlacement(const ExecutableQuery& query, const proto::Stage& stage);
+
+/// Returns true if `input` is an upload that has join_keys, and that takes a worker longer to index than a call costs.
+bool IsPartitionableUpload(const ExecutableQuery& query, const proto::StageInput& input);
+bool HasPartitionableUpload(const ExecutableQuery& query, const proto::Stage& stage);
+
 /// Returns how many of a worker's threads one scan should use. With a `backlog`, other queries occupy the rest, and
 /// fewer tasks have a lower fixed cost.
 uint32_t ChooseParallelism(uint32_t thread_count, double backlog);

@@ -1,6 +1,7 @@
 // The scheduler state that all queries of a coordinator share: the registered workers, and the cluster's queue delay.
 #pragma once
 
+#include "scheduler/replica_groups.hpp"
 #include "scheduler/worker_grid.hpp"
 
 namespace splitplan {
@@ -42,6 +43,7 @@ public:
     /// Returns the grid of `workers`, a non-empty result of ListRegisteredWorkers.
     std::shared_ptr<const WorkerGrid> GetGrid(const std::shared_ptr<const WorkerList>& workers);
     [[nodiscard]] const ProbeTimeouts& GetProbeTimeouts() const { return *timeouts_; }
+    [[nodiscard]] ReplicaGroups& GetReplicaGroups() { return replica_groups_; }
 
     /// Takes a periodic measurement of how late the coordinator handles its events. Returns the queue delay: the recent
     /// peak of that measurement, and of the delay that the probes of many workers share. No single worker causes that
@@ -56,6 +58,7 @@ public:
 private:
     const Options options_;
     const std::shared_ptr<ProbeTimeouts> timeouts_;
+    ReplicaGroups replica_groups_;
     Mutex mutex_;
     Membership membership_ ABSL_GUARDED_BY(mutex_);
     std::shared_ptr<const WorkerList> workers_ ABSL_GUARDED_BY(mutex_) = std::make_shared<WorkerList>();

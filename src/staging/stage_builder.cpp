@@ -16,6 +16,7 @@
 #include "pruning/scan_constraints.hpp"
 #include "staging/cardinality.hpp"
 #include "staging/join_distribution.hpp"
+#include "staging/upload_join_keys.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -69,7 +70,6 @@ bool ReadsInput(duckdb::LogicalOperator& plan, uint32_t input_id) {
 StageBuilder::StageBuilder(duckdb::ClientContext& context, const StagePlannerOptions& options,
                            duckdb::LogicalOperator& plan)
     : context_(context), options_(options), table_indexes_(plan) {
-    stage_plan_.set_uses_relays(options.worker_count > options.max_fan_out);
     for (const auto& upload : options.uploads) {
         auto& input = inputs_[upload.input_id()];
         input.description.set_input_id(upload.input_id());
@@ -141,6 +141,24 @@ void StageBuilder::SetLeafRowCounts(duckdb::LogicalOperator& plan) const {
             node.SetEstimatedCardinality(options_.count_scan_rows(pruning::DescribeScan(*scan)));
         }
     });
+}
+
+void StageBuilder::ChooseRelays(duckdb::LogicalOperator& plan) {
+    // The tasks of a small plan exchange so little that their direct connections stay few.
+    constexpr uint64_t kMaxSmallFanOut = 16;
+    if (options_.worker_count <= options_.max_fan_out) {
+        return;
+    }
+    uint64_t fan_out = 0;
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node)) {
+            fan_out += options_.estimate_fan_out ? options_.estimate_fan_out(pruning::DescribeScan(*scan))
+                                                 : options_.worker_count;
+        } else if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
+            fan_out += GetInputRowCount(input->input_id) / options_.max_gather_rows;
+        }
+    });
+    stage_plan_.set_uses_relays(fan_out > std::min<uint64_t>(kMaxSmallFanOut, options_.max_fan_out));
 }
 
 Fragment StageBuilder::AlignColumns(Fragment fragment) {
@@ -276,6 +294,9 @@ proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_c
             input.set_max_row_count(
                 std::max(options_.max_gather_rows, std::min(limit, RoundRowCount(max_broadcast_count))));
         }
+    }
+    if (stage.has_scan() && !options_.uploads.empty() && !PassRunner(context_).IsDisabled("partition_uploads")) {
+        DeriveUploadJoinKeys(plan, stage);
     }
     return stage;
 }

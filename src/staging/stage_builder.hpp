@@ -36,6 +36,9 @@ public:
     /// Replaces the client's estimates by the row counts of the uploads and of the segments that each scan reads.
     void SetLeafRowCounts(duckdb::LogicalOperator& plan) const;
 
+    /// Decides whether the stages of `plan`, whose scans are final, use relays. It must precede the first stage.
+    void ChooseRelays(duckdb::LogicalOperator& plan);
+
     /// Makes each branch output exactly the fragment's columns, in order.
     Fragment AlignColumns(Fragment fragment);
 

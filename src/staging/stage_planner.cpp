@@ -64,6 +64,7 @@ proto::StagePlan PlanStages(duckdb::ClientContext& context, duckdb::unique_ptr<d
         if (options.rewrite_scans) {
             options.rewrite_scans(builder, plan);
         }
+        builder.ChooseRelays(*plan);
         const auto result_columns = plan->GetColumnBindings();
         const uint64_t shape_hash = HashPlanShape(*plan);
         proto::StagePlan stages =

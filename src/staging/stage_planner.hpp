@@ -45,6 +45,8 @@ struct StagePlannerOptions {
     std::function<proto::ColumnRange(const proto::StageScan& scan, uint32_t column_id)> find_column_range;
     /// Optional. Returns the fraction of the rows of those segments that lie in `scan.ranges` if values are uniform.
     std::function<double(const proto::StageScan& scan)> estimate_range_selectivity;
+    /// Optional. Returns how many workers a scan calls. A plan whose scans call few needs no relays.
+    std::function<uint64_t(const proto::StageScan& scan)> estimate_fan_out;
     /// Optional. Receives, by the stage_id of a scan, a deterministic stage that reduces any set of its task outputs to
     /// one equivalent output. These stages are not part of the plan.
     std::map<uint32_t, proto::Stage>* output_mergers = nullptr;

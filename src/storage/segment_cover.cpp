@@ -5,13 +5,17 @@
 
 namespace splitplan {
 
-SegmentCover::SegmentCover(SegmentList segments) : segments_(std::move(segments)) { CountEntries(); }
+SegmentCover::SegmentCover(SegmentList segments, TreeSize tree_size)
+    : segments_(std::move(segments)), tree_size_(tree_size) {
+    CountEntries();
+}
 
 SegmentCover::SegmentCover(ManifestStore& manifests, const proto::NodeReference& root,
                            std::vector<proto::ColumnRange> ranges, size_t max_node_count)
     : filter_(
           [ranges = std::move(ranges)](const ColumnRanges& statistics) { return OverlapsRanges(statistics, ranges); }),
-      manifests_(&manifests) {
+      manifests_(&manifests),
+      tree_size_{.row_count = root.row_count(), .segment_count = root.segment_count()} {
     const auto add_subtree = [&](const proto::NodeReference& subtree) {
         if (subtree.segment_count() > 0 && filter_(subtree.column_ranges())) {
             subtrees_.push_back(&subtree);

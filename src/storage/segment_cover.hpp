@@ -7,13 +7,19 @@
 
 namespace splitplan {
 
+/// Of a whole segment tree, without deleted rows.
+struct TreeSize {
+    uint64_t row_count = 0;
+    uint64_t segment_count = 0;
+};
+
 /// Holds the matching segments of a small scan. For a large one it holds the subtrees that can contain them, whose
 /// statistics bound those of the segments, and whose nodes a SegmentCursor reads on demand. Its snapshot must stay
 /// pinned. Concurrent reads are safe.
 class SegmentCover {
 public:
     SegmentCover() = default;
-    SegmentCover(SegmentList segments);  // NOLINT(google-explicit-constructor)
+    SegmentCover(SegmentList segments, TreeSize tree_size = {});  // NOLINT(google-explicit-constructor)
     /// Descends from `root`, a level at a time, while at most `max_node_count` nodes of the level overlap `ranges`.
     SegmentCover(ManifestStore& manifests, const proto::NodeReference& root, std::vector<proto::ColumnRange> ranges,
                  size_t max_node_count);
@@ -25,6 +31,8 @@ public:
     /// The counts include all segments of a subtree, so they are upper bounds if there are both subtrees and filters.
     [[nodiscard]] uint64_t GetSegmentCount() const { return segment_count_; }
     [[nodiscard]] uint64_t GetRowCount() const { return row_count_; }
+    /// Returns zeros for a cover without a root.
+    [[nodiscard]] TreeSize GetTreeSize() const { return tree_size_; }
 
     /// Calls `visit` with each proto::Segment and proto::NodeReference that the cover consists of. Reads nothing.
     void VisitEntries(const auto& visit) const {
@@ -50,6 +58,7 @@ private:
     ManifestStore* manifests_ = nullptr;
     uint64_t segment_count_ = 0;
     uint64_t row_count_ = 0;
+    TreeSize tree_size_;
 };
 
 /// Divides the segments of a cover into batches, which depend only on the cover. Not thread-safe.

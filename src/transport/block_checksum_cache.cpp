@@ -19,22 +19,22 @@ ScannedRowGroups::ScannedRowGroups(uint64_t worker_memory_bytes)
 BlockChecksumCache::BlockChecksumCache(uint64_t worker_memory_bytes)
     : generation_capacity_(2 * ChooseRowGroupCapacity(worker_memory_bytes)) {}
 
-void ScannedRowGroups::AddRowGroup(uint64_t placement_hash) {
+void ScannedRowGroups::AddRowGroup(uint64_t identity_hash) {
     const std::scoped_lock lock(mutex_);
-    if (placement_hashes_.size() == capacity_) {
-        placement_hashes_.clear();
+    if (identity_hashes_.size() == capacity_) {
+        identity_hashes_.clear();
     }
-    placement_hashes_.insert(placement_hash);
+    identity_hashes_.insert(identity_hash);
 }
 
-bool ScannedRowGroups::ContainsRowGroup(uint64_t placement_hash) {
+bool ScannedRowGroups::ContainsRowGroup(uint64_t identity_hash) {
     const std::scoped_lock lock(mutex_);
-    return placement_hashes_.contains(placement_hash);
+    return identity_hashes_.contains(identity_hash);
 }
 
 void ScannedRowGroups::ClearRowGroups() {
     const std::scoped_lock lock(mutex_);
-    placement_hashes_.clear();
+    identity_hashes_.clear();
 }
 
 void BlockChecksumCache::CompleteTask(proto::Task& task) {

@@ -15,14 +15,14 @@ class ScannedRowGroups {
 public:
     explicit ScannedRowGroups(uint64_t worker_memory_bytes);
 
-    void AddRowGroup(uint64_t placement_hash);
-    bool ContainsRowGroup(uint64_t placement_hash);
+    void AddRowGroup(uint64_t identity_hash);
+    bool ContainsRowGroup(uint64_t identity_hash);
     void ClearRowGroups();
 
 private:
     size_t capacity_;
     std::mutex mutex_;
-    absl::flat_hash_set<uint64_t> placement_hashes_;
+    absl::flat_hash_set<uint64_t> identity_hashes_;
 };
 
 /// A worker's checksums of recently scanned segments. Thread-safe.

@@ -1,5 +1,6 @@
 #include "transport/task_calls.hpp"
 
+#include <algorithm>
 #include <condition_variable>
 
 #include "base/error.hpp"
@@ -55,18 +56,21 @@ TaskCalls::TaskCalls(SchedulerTime deadline, std::function<void()> on_reply)
     replies_->on_reply = std::move(on_reply);
 }
 
-TaskCalls::~TaskCalls() {
+void TaskCalls::CancelCalls() const {
     for (const auto& [call_index, call] : calls_) {
         call.callee->GetClient().CancelCall(call.call_id);
     }
+}
+
+TaskCalls::~TaskCalls() {
+    CancelCalls();
     const std::scoped_lock lock(replies_->mutex);
     replies_->on_reply = nullptr;
 }
 
 void TaskCalls::StartCall(const std::shared_ptr<WorkerStatus>& callee, const proto::RunTasksRequest& request) {
     const uint64_t call_index = next_call_index_++;
-    Call call{
-        .callee = callee, .stage_id = request.stage().stage_id(), .was_connected = callee->GetClient().IsConnected()};
+    Call call{.callee = callee, .was_connected = callee->GetClient().IsConnected()};
     // The callee's health is updated on arrival, because the consumer of the outcomes can be blocked for long.
     auto handle_reply = [replies = replies_, callee, call_index,
                          start_time = SchedulerClock::now()](proto::WorkerReply reply) {
@@ -82,10 +86,15 @@ void TaskCalls::StartCall(const std::shared_ptr<WorkerStatus>& callee, const pro
     const auto method =
         request.tasks(0).worker_address().empty() ? proto::WorkerCall::RUN_TASKS : proto::WorkerCall::RELAY_TASKS;
     call.call_id = callee->GetClient().StartCall(method, request, std::move(handle_reply), deadline_);
-    for (const proto::Task& task : request.tasks()) {
-        call.unfinished_task_indexes.emplace(task.attempt_id(), task.task_index());
-        call_indexes_.emplace(task.attempt_id(), call_index);
-    }
+    const auto add_tasks = [&](const proto::RunTasksRequest& stage_request) {
+        for (const proto::Task& task : stage_request.tasks()) {
+            call.unfinished_tasks.emplace(task.attempt_id(), TaskId{.stage_id = stage_request.stage().stage_id(),
+                                                                    .task_index = task.task_index()});
+            call_indexes_.emplace(task.attempt_id(), call_index);
+        }
+    };
+    add_tasks(request);
+    std::ranges::for_each(request.chained_requests(), add_tasks);
     calls_.emplace(call_index, std::move(call));
 }
 
@@ -95,8 +104,8 @@ void TaskCalls::AbandonAttempt(uint32_t attempt_id) {
         return;
     }
     Call& call = calls_.at(entry.mapped());
-    call.unfinished_task_indexes.erase(attempt_id);
-    if (call.unfinished_task_indexes.empty()) {
+    call.unfinished_tasks.erase(attempt_id);
+    if (call.unfinished_tasks.empty()) {
         call.callee->GetClient().CancelCall(call.call_id);
         calls_.erase(entry.mapped());
     }
@@ -125,25 +134,30 @@ void TaskCalls::AcceptResult(Call& call, const std::string& response, std::vecto
     if (!result.ParseFromString(response)) {
         return;  // Its task fails when the call ends.
     }
-    const auto finish_attempt = [&](uint32_t attempt_id) {
-        return call.unfinished_task_indexes.erase(attempt_id) > 0 && call_indexes_.erase(attempt_id) > 0;
+    std::optional<uint32_t> stage_id;  // Set if the result covers an unfinished attempt.
+    const auto accept_attempt = [&](uint32_t attempt_id) {
+        if (const auto task = call.unfinished_tasks.find(attempt_id); task != call.unfinished_tasks.end()) {
+            stage_id = task->second.stage_id;
+            if (result.worker_state() != proto::TaskResult::STALLED) {
+                call.unfinished_tasks.erase(task);
+                call_indexes_.erase(attempt_id);
+            }
+        }
     };
-    bool is_expected = result.worker_state() == proto::TaskResult::STALLED || finish_attempt(result.attempt_id());
-    for (const proto::AttemptReference& attempt : result.merged_attempts()) {
-        is_expected |= finish_attempt(attempt.attempt_id());
-    }
-    if (is_expected) {
-        outcomes.push_back({.stage_id = call.stage_id, .callee = call.callee, .result = std::move(result)});
+    accept_attempt(result.attempt_id());
+    std::ranges::for_each(result.merged_attempts(), accept_attempt, &proto::AttemptReference::attempt_id);
+    if (stage_id) {
+        outcomes.push_back({.stage_id = *stage_id, .callee = call.callee, .result = std::move(result)});
     }
 }
 
 void TaskCalls::FailUnfinishedTasks(const Call& call, const proto::WorkerReply& reply,
                                     std::vector<TaskOutcome>& outcomes) {
     const grpc::Status status = GetCallStatus(reply);
-    for (const auto& [attempt_id, task_index] : call.unfinished_task_indexes) {
+    for (const auto& [attempt_id, task] : call.unfinished_tasks) {
         call_indexes_.erase(attempt_id);
         proto::TaskResult result;
-        result.set_task_index(task_index);
+        result.set_task_index(task.task_index);
         result.set_attempt_id(attempt_id);
         result.set_error(ConvertCallStatus(status, call.callee->GetDescription().name).what());
         if (status.error_code() == grpc::StatusCode::UNAVAILABLE && !Error::Parse(status.error_message())) {
@@ -152,7 +166,7 @@ void TaskCalls::FailUnfinishedTasks(const Call& call, const proto::WorkerReply& 
                                                                               : proto::TaskResult::UNREACHABLE);
         }
         outcomes.push_back(
-            {.stage_id = call.stage_id, .callee = call.callee, .result = std::move(result), .is_call_failure = true});
+            {.stage_id = task.stage_id, .callee = call.callee, .result = std::move(result), .is_call_failure = true});
     }
 }
 

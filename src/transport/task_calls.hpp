@@ -24,6 +24,8 @@ public:
     void StartCall(const std::shared_ptr<WorkerStatus>& callee, const proto::RunTasksRequest& request);
     /// Discards the outcome of `attempt_id`, and cancels its call if the call has no other unfinished task.
     void AbandonAttempt(uint32_t attempt_id);
+    /// The unfinished attempts get no outcome afterwards.
+    void CancelCalls() const;
     /// Waits up to `timeout` for a reply, and returns all outcomes that are available.
     std::vector<TaskOutcome> WaitForOutcomes(SchedulerDuration timeout);
     [[nodiscard]] bool HasUnfinishedAttempts() const { return !call_indexes_.empty(); }
@@ -31,12 +33,16 @@ public:
 private:
     struct ReplyQueue;
 
+    struct TaskId {
+        uint32_t stage_id = 0;
+        uint32_t task_index = 0;
+    };
+
     struct Call {
         std::shared_ptr<WorkerStatus> callee;
         uint64_t call_id = 0;
-        uint32_t stage_id = 0;
         bool was_connected = false;
-        std::map<uint32_t, uint32_t> unfinished_task_indexes;  ///< By attempt_id.
+        std::map<uint32_t, TaskId> unfinished_tasks;  ///< By attempt_id.
     };
 
     void AcceptResult(Call& call, const std::string& response, std::vector<TaskOutcome>& outcomes);

@@ -56,6 +56,17 @@ void TaskDispatcher::StartTasks(proto::RunTasksRequest request, const proto::Sta
     }
 }
 
+void TaskDispatcher::StartChain(const std::shared_ptr<WorkerStatus>& worker,
+                                std::vector<proto::RunTasksRequest> requests) {
+    for (proto::RunTasksRequest& request : requests) {
+        retaining_workers_[request.tasks(0).attempt_id()] = worker;
+        if (&request != requests.data()) {
+            *requests[0].add_chained_requests() = std::move(request);
+        }
+    }
+    calls_->StartCall(worker, requests[0]);
+}
+
 std::vector<TaskOutcome> TaskDispatcher::WaitForOutcomes(SchedulerDuration timeout) {
     auto outcomes = calls_->WaitForOutcomes(timeout);
     for (const TaskOutcome& outcome : outcomes) {

@@ -30,7 +30,10 @@ public:
     /// `request` has no tasks. Relays apply `merge_stage`, unless it is null, to the mergeable outputs.
     void StartTasks(proto::RunTasksRequest request, const proto::Stage* merge_stage,
                     std::vector<TaskDispatch> dispatches);
+    /// Runs `requests`, which have one task each, as the chained requests of one call.
+    void StartChain(const std::shared_ptr<WorkerStatus>& worker, std::vector<proto::RunTasksRequest> requests);
     void AbandonAttempt(uint32_t attempt_id) { calls_->AbandonAttempt(attempt_id); }
+    void CancelCalls() const { calls_->CancelCalls(); }
     std::vector<TaskOutcome> WaitForOutcomes(SchedulerDuration timeout);
 
 private:

@@ -6,6 +6,7 @@
 #include "rpc/status.hpp"
 #include "scan/row_group_statistics.hpp"
 #include "worker/input_fetch.hpp"
+#include "worker/stage_chain.hpp"
 #include "worker/task_runner.hpp"
 
 namespace splitplan {
@@ -37,24 +38,22 @@ std::optional<CachedInputs> FindCachedInputs(InputCache& cache, const proto::Run
     return inputs;
 }
 
-/// One RUN_TASKS call, which its queued and running tasks own.
-class RunTasksCall : public std::enable_shared_from_this<RunTasksCall> {
+/// One request of a RUN_TASKS call, which its queued and running tasks own.
+class StageRun : public std::enable_shared_from_this<StageRun> {
 public:
-    RunTasksCall(WorkerResources& worker, WorkerServer::CallPointer call, proto::RunTasksRequest request,
-                 std::atomic<uint32_t>& call_count)
+    /// Receives the result of each task, on the task's thread.
+    using ResultHandler = std::function<void(proto::TaskResult result)>;
+
+    StageRun(WorkerResources& worker, WorkerServer::CallPointer call, proto::RunTasksRequest request,
+             ResultHandler handle_result)
         : call_(std::move(call)),
           request_(std::move(request)),
-          call_count_(call_count),
+          handle_result_(std::move(handle_result)),
           stage_{.worker = worker,
                  .request = request_,
                  .stop_token = call_->GetStopToken(),
                  .outputs = worker.units.OpenQuery(request_.query_id())},
-          on_cancelled_(stage_.stop_token, [&worker] { worker.scheduler.PromoteCancelledTasks(); }) {
-        ++call_count_;
-    }
-    RunTasksCall(const RunTasksCall&) = delete;
-    RunTasksCall& operator=(const RunTasksCall&) = delete;
-    ~RunTasksCall() { --call_count_; }
+          on_cancelled_(stage_.stop_token, [&worker] { worker.scheduler.PromoteCancelledTasks(); }) {}
 
     /// Does not block. A task that waited for a remote input would keep another from starting, so a thread of
     /// `fetch_threads` loads such inputs first. The first task that runs loads any others.
@@ -103,22 +102,76 @@ private:
     void SendResult(const proto::Task& task, proto::TaskResult result) {
         result.set_task_index(task.task_index());
         result.set_attempt_id(task.attempt_id());
-        result.set_backlog(call_count_ - 1);
-        const std::scoped_lock lock(results_mutex_);  // No result may follow the last.
-        call_->SendResults({&result, 1}, ++result_count_ == request_.tasks_size());
+        handle_result_(std::move(result));
     }
 
     WorkerServer::CallPointer call_;
     const proto::RunTasksRequest request_;
-    std::atomic<uint32_t>& call_count_;
+    ResultHandler handle_result_;
     StageContext stage_;
     std::optional<CachedInputs> cached_inputs_;
     std::mutex inputs_mutex_;
     bool has_loaded_inputs_ = false;
     std::optional<proto::TaskResult> input_failure_;  ///< Constant once the inputs are loaded.
-    std::mutex results_mutex_;
-    int result_count_ = 0;
     std::stop_callback<std::function<void()>> on_cancelled_;
+};
+
+/// One RUN_TASKS call, which its StageRuns own.
+class RunTasksCall : public std::enable_shared_from_this<RunTasksCall> {
+public:
+    RunTasksCall(WorkerResources& worker, ThreadPool& fetch_threads, WorkerServer::CallPointer call,
+                 std::atomic<uint32_t>& call_count)
+        : worker_(worker), fetch_threads_(fetch_threads), call_(std::move(call)), call_count_(call_count) {
+        ++call_count_;
+    }
+    RunTasksCall(const RunTasksCall&) = delete;
+    RunTasksCall& operator=(const RunTasksCall&) = delete;
+    ~RunTasksCall() { --call_count_; }
+
+    void StartRequest(proto::RunTasksRequest request) {
+        if (request.chained_requests().empty()) {
+            remaining_task_count_ = request.tasks_size();
+            StartStage(std::move(request));
+            return;
+        }
+        for (proto::RunTasksRequest& head : chain_.emplace(std::move(request)).TakeRunnableRequests()) {
+            StartStage(std::move(head));
+        }
+    }
+
+private:
+    void StartStage(proto::RunTasksRequest request) {
+        auto handle_result =
+            std::bind_front(&RunTasksCall::HandleResult, shared_from_this(), request.stage().stage_id());
+        std::make_shared<StageRun>(worker_, call_, std::move(request), std::move(handle_result))
+            ->StartTasks(fetch_threads_);
+    }
+
+    void HandleResult(uint32_t stage_id, proto::TaskResult result) {
+        result.set_backlog(call_count_ - 1);
+        std::unique_lock lock(mutex_);  // No result may follow the last.
+        if (!chain_) {
+            call_->SendResults({&result, 1}, --remaining_task_count_ == 0);
+            return;
+        }
+        chain_->AddResult(stage_id, std::move(result));
+        std::vector<proto::RunTasksRequest> requests = chain_->TakeRunnableRequests();
+        if (const auto results = chain_->TakeResults(); !results.empty()) {
+            call_->SendResults(results, /*is_last=*/true);
+        }
+        lock.unlock();
+        for (proto::RunTasksRequest& request : requests) {
+            call_->RunStep([&] { StartStage(std::move(request)); });
+        }
+    }
+
+    WorkerResources& worker_;
+    ThreadPool& fetch_threads_;
+    WorkerServer::CallPointer call_;
+    std::atomic<uint32_t>& call_count_;
+    std::mutex mutex_;
+    int remaining_task_count_ = 0;  ///< Unused for a chain.
+    std::optional<StageChain> chain_;
 };
 
 /// Makes the recipients of `input` fetch it from `relay_address`, which must hold it.
@@ -215,10 +268,15 @@ void WarmColumns(ColumnCache& cache, const proto::WarmCacheRequest& request, con
 
 void WorkerService::RunTasks(const CallPointer& call, proto::RunTasksRequest request) {
     CheckExchangeVersion("the coordinator", request.exchange_version());
-    for (proto::Task& task : *request.mutable_tasks()) {
-        block_checksums_.CompleteTask(task);
-    }
-    std::make_shared<RunTasksCall>(worker_, call, std::move(request), task_call_count_)->StartTasks(blocking_threads_);
+    const auto complete_tasks = [this](proto::RunTasksRequest& stage_request) {
+        for (proto::Task& task : *stage_request.mutable_tasks()) {
+            block_checksums_.CompleteTask(task);
+        }
+    };
+    complete_tasks(request);
+    std::ranges::for_each(*request.mutable_chained_requests(), complete_tasks);
+    std::make_shared<RunTasksCall>(worker_, blocking_threads_, call, task_call_count_)
+        ->StartRequest(std::move(request));
 }
 
 void WorkerService::RelayTasks(const CallPointer& call, proto::RunTasksRequest request) {

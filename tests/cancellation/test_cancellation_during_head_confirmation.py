@@ -6,7 +6,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
-import pytest
 
 from harness.cluster import wait_until
 from harness.cluster_faults import restart_with_environment
@@ -16,7 +15,6 @@ SHORT_QUERY = "SELECT sum(id % 3) FROM wh.numbers"
 ENDLESS_QUERY = "SELECT sum(levenshtein(repeat(id::VARCHAR, 300), repeat((id + 1)::VARCHAR, 301))) FROM wh.numbers"
 
 
-@pytest.mark.xfail(reason="cancellation_waits_for_head_confirmation", strict=False)
 def test_tasks_stop_while_the_catalog_is_paused(start_cluster):
     cluster = start_cluster("--workers", 1, "--worker-threads", 1, "--coordinators", 1)
     cluster.create_table("numbers", "SELECT range AS id FROM range(1000000)")

@@ -7,6 +7,7 @@ from harness.metrics import fetch_metrics
 
 # Those of fuzzer.runner, sorted.
 QUERY_FAST_PATH_NAMES = [
+    "chain_stages",
     "counted_aggregates",
     "dense_aggregation",
     "dimension_arrays",
@@ -15,8 +16,10 @@ QUERY_FAST_PATH_NAMES = [
     "quantile_digests",
     "radix_joins",
     "random_key_samples",
+    "replica_groups",
     "row_group_constants",
     "run_kernels",
+    "scan_cache",
     "scan_samples",
     "scatter_kernels",
     "shared_bitmaps",

@@ -10,6 +10,7 @@ from fuzzer.fast_paths import QUERY_FAST_PATH_NAMES, VIEW_FAST_PATH_NAMES, list_
 from fuzzer.queries import QueryGenerator
 from fuzzer.runner import run_seed
 from fuzzer.star_queries import StarQueryGenerator
+from fuzzer.upload_joins import UploadJoinGenerator
 
 pytestmark = pytest.mark.parallel
 
@@ -34,6 +35,14 @@ def test_random_queries_reach_every_fast_path():
         if not (unreached_names := list_unreached_fast_paths(QUERY_FAST_PATH_NAMES, total_outcomes)):
             break
     assert not unreached_names
+
+
+# These seeds partition the largest table by ranges of its ids, without and with relays and deleted rows.
+@pytest.mark.parametrize("seed", [880, 897])
+def test_joins_with_partitioned_uploads_equal_plain_duckdb(seed):
+    outcomes, failures = run_seed(seed, range(50), generator_class=UploadJoinGenerator)
+    assert not failures, "\n".join(failures)
+    assert outcomes["fast path partition_uploads"] > 0
 
 
 def test_random_queries_with_udfs_equal_plain_duckdb():

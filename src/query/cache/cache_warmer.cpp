@@ -72,51 +72,69 @@ std::vector<WarmCall> CacheWarmer::SampleQuery(const ExecutableQuery& query, Sch
     }
     std::vector<WarmCall> calls;
     for (const proto::Stage& stage : query.plan.stages()) {
-        CountSample(stage.scan(), query.stage_segments[stage.stage_id()], workers, routes, now, calls);
+        CountSample(query, stage, workers, routes, now, calls);
     }
     return calls;
 }
 
 std::set<size_t> CacheWarmer::CountRowGroup(const proto::StageScan& scan, const RowGroupReference& row_group,
-                                            size_t choice_count) {
+                                            size_t choice_count, absl::FunctionRef<size_t(size_t rank)> find_choice) {
     std::set<size_t> worker_indexes;
-    std::optional<WorkerChoices> choices;
     for (const uint32_t column_id : scan.column_ids()) {
-        ColumnSamples& column_samples = samples_[{row_group.placement_hash, column_id}];
+        ColumnSamples& column_samples = samples_[{row_group.identity_hash, row_group.placement_hash, column_id}];
+        column_samples.resize(std::max(column_samples.size(), choice_count));
         for (size_t rank = 0; rank < choice_count; ++rank) {
             ChoiceSamples& samples = column_samples[rank];
             if (++samples.count < kHotSampleCount ||
                 std::exchange(samples.membership_version, membership_version_) == membership_version_) {
                 continue;
             }
-            if (!choices) {
-                choices = RankWorkers(row_group, worker_hashes_);
-            }
-            const uint64_t worker_hash = worker_hashes_[(*choices)[rank]];
+            const size_t worker_index = find_choice(rank);
+            const uint64_t worker_hash = worker_hashes_[worker_index];
             if (std::exchange(samples.warmed_worker_hash, worker_hash) != worker_hash) {
-                worker_indexes.insert((*choices)[rank]);
+                worker_indexes.insert(worker_index);
             }
         }
     }
     return worker_indexes;
 }
 
-void CacheWarmer::CountSample(const proto::StageScan& scan, const SegmentCover& cover, const WorkerList& workers,
+void CacheWarmer::CountSample(const ExecutableQuery& query, const proto::Stage& stage, const WorkerList& workers,
                               const QueryRoutes& routes, SchedulerTime now, std::vector<WarmCall>& calls) {
+    const SegmentCover& cover = query.stage_segments[stage.stage_id()];
     if (cover.GetSegmentCount() > kMaxSampledSegmentCount) {
         return;
     }
+    const ReplicatedScan* replicated_scan = query.FindReplicatedScan(stage);
+    std::vector<size_t> replicas;
+    if (replicated_scan != nullptr) {
+        const size_t replica_count = worker_pool_.GetReplicaGroups().CountReplicas(*replicated_scan, now);
+        replicas = RankReplicas(replicated_scan->group_hash, worker_hashes_, replica_count + 1);
+    }
     std::map<size_t, std::vector<RowGroupReference>> row_groups_by_worker;
     const SegmentList segments = cover.ReadAllSegments();
-    const std::vector<RowGroupReference> scanned_row_groups = ListRowGroups(segments);
+    std::vector<RowGroupReference> scanned_row_groups = ListRowGroups(segments);
     const size_t choice_count = CountChoices(scanned_row_groups.size(), workers.size());
-    for (const RowGroupReference& row_group : scanned_row_groups) {
-        for (const size_t worker_index : CountRowGroup(scan, row_group, choice_count)) {
+    for (RowGroupReference& row_group : scanned_row_groups) {
+        const bool is_replicated = replicated_scan != nullptr && IsReplicated(*replicated_scan, *row_group.segment);
+        if (is_replicated) {
+            row_group.placement_hash = replicated_scan->group_hash;
+        }
+        std::optional<WorkerChoices> choices;
+        const auto find_choice = [&](size_t rank) {
+            if (is_replicated) {
+                return replicas[rank];
+            }
+            return (choices ? *choices : choices.emplace(RankWorkers(row_group, worker_hashes_)))[rank];
+        };
+        for (const size_t worker_index :
+             CountRowGroup(stage.scan(), row_group, is_replicated ? replicas.size() : choice_count, find_choice)) {
             row_groups_by_worker[worker_index].push_back(row_group);
         }
     }
     for (const auto& [worker_index, row_groups] : row_groups_by_worker) {
-        calls.push_back(RouteWarmRequest(BuildWarmRequest(scan, row_groups), workers[worker_index], routes, now));
+        calls.push_back(
+            RouteWarmRequest(BuildWarmRequest(stage.scan(), row_groups), workers[worker_index], routes, now));
     }
 }
 

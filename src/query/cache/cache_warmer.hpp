@@ -1,7 +1,9 @@
 // Keeps copies of frequently scanned columns, so that a moved, retried or hedged task does not start cold.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <set>
 
@@ -23,7 +25,7 @@ WarmCall RouteWarmRequest(proto::WarmCacheRequest request, const std::shared_ptr
 void StartWarmCall(const WarmCall& call);
 
 /// Samples queries and counts how often each column of each row group occurs in them. A column that occurs often is
-/// sent to each worker that PlaceRowGroups can choose for it. Thread-safe.
+/// sent to each worker that PlaceRowGroups or its replica group can choose for it. Thread-safe.
 class CacheWarmer {
 public:
     static constexpr std::chrono::milliseconds kSampleInterval{250};
@@ -43,12 +45,13 @@ private:
         uint32_t membership_version = 0;  ///< At which the workers were last ranked.
         uint64_t warmed_worker_hash = 0;
     };
-    using ColumnSamples = std::array<ChoiceSamples, std::tuple_size_v<WorkerChoices>>;
+    using ColumnSamples = absl::InlinedVector<ChoiceSamples, std::tuple_size_v<WorkerChoices>>;
 
-    /// Returns the indexes of the workers that must be sent the columns of `row_group`.
+    /// Returns the indexes of the workers that must be sent the columns of `row_group`. `find_choice` returns
+    /// the index of the worker with a rank below `choice_count`.
     std::set<size_t> CountRowGroup(const proto::StageScan& scan, const RowGroupReference& row_group,
-                                   size_t choice_count);
-    void CountSample(const proto::StageScan& scan, const SegmentCover& cover, const WorkerList& workers,
+                                   size_t choice_count, absl::FunctionRef<size_t(size_t rank)> find_choice);
+    void CountSample(const ExecutableQuery& query, const proto::Stage& stage, const WorkerList& workers,
                      const QueryRoutes& routes, SchedulerTime now, std::vector<WarmCall>& calls);
 
     WorkerPool& worker_pool_;
@@ -57,8 +60,8 @@ private:
     SchedulerTime next_reset_time_;
     std::vector<uint64_t> worker_hashes_;
     uint32_t membership_version_ = 0;  ///< Counts the changes of `worker_hashes_`.
-    /// By placement_hash and column_id.
-    absl::node_hash_map<std::pair<uint64_t, uint32_t>, ColumnSamples> samples_;
+    /// By identity_hash, placement_hash and column_id.
+    absl::node_hash_map<std::tuple<uint64_t, uint64_t, uint32_t>, ColumnSamples> samples_;
 };
 
 }  // namespace splitplan

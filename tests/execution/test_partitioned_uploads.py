@@ -1,0 +1,110 @@
+"""A worker receives only the rows of a large upload that its row groups can match, and no result changes."""
+
+import json
+import os
+import signal
+
+import pytest
+
+from harness.cluster import connect_plain_duckdb, get_last_query, run_cluster
+from harness.metrics import count_coordinator_uses
+from harness.results import assert_results_equal, fetch_result
+
+# The days include the epoch, and each has keys of its own and keys that it shares.
+EVENTS = """
+    SELECT i AS id, nullif(i % 500 + 100 * (i // 5000), 7)::INTEGER AS key, (i % 13)::INTEGER AS amount,
+           if(i % 997 > 0, TIMESTAMP '1969-12-20' + to_seconds(i * 17), NULL) AS time
+    FROM range(120_000) source(i)"""
+PLAN = """
+    SELECT nullif(i % 3000 - 50, 9)::SMALLINT AS key,
+           nullif(DATE '1969-12-18' + (i // 2000 % 28)::INTEGER, '1970-01-03') AS day,
+           (i % 7)::INTEGER AS quota, ['a', 'longer than twelve bytes', NULL][1 + i % 3] AS label
+    FROM range(70_000) source(i)
+    UNION ALL VALUES (32767::SMALLINT, DATE 'infinity', 1, 'a'), (-32768, DATE '-infinity', 1, 'a')"""
+CONDITION = "e.key = p.key AND e.time::DATE = p.day"
+INNER_JOIN = f"SELECT count(*), sum(hash(id, quota + amount)) FROM wh.events e JOIN plan p ON {CONDITION}"
+
+
+@pytest.fixture(scope="module", params=[48, 2], ids=["direct", "relayed"])
+def cluster(tmp_path_factory, request):
+    directory = tmp_path_factory.mktemp("cluster")
+    settings = {"coordinator": {"row_cost_factor": 1000, "max_fan_out": request.param}}
+    (directory / "settings.json").write_text(json.dumps(settings | {"maintenance": {"is_disabled": True}}))
+    options = ("--workers", 4, "--worker-threads", 1, "--worker-memory", "1GiB")
+    with run_cluster(directory / "cluster", *options, "--settings", directory / "settings.json") as cluster:
+        layout = ("--partition-by", "date_trunc('day', time)", "--cluster-by", "key")
+        cluster.load_query("events", EVENTS, "--create", *layout)
+        cluster.load_query("events", f"FROM ({EVENTS}) LIMIT 0", "--replace-where", "amount = 5")
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def oracle():
+    connection = connect_plain_duckdb().execute("ATTACH ':memory:' AS wh")
+    return connection.execute(
+        f"CREATE TABLE wh.events AS FROM ({EVENTS}) WHERE amount <> 5; CREATE TABLE plan AS {PLAN}"
+    )
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.connect_client(threads=1) as connection:
+        yield connection.execute(f"CREATE TABLE plan AS {PLAN}")
+
+
+def count_partitioned_uploads(cluster, client, oracle, sql):
+    initial_count = count_coordinator_uses(cluster, "partition_uploads")
+    assert_results_equal(fetch_result(client, sql), fetch_result(oracle, sql), is_ordered=False)
+    return count_coordinator_uses(cluster, "partition_uploads") - initial_count
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        INNER_JOIN,
+        f"SELECT count(*), count(quota), sum(quota * amount) FROM wh.events e LEFT JOIN plan p ON {CONDITION}",
+        f"SELECT count(*), sum(id) FROM wh.events e SEMI JOIN plan p ON {CONDITION}",
+        f"SELECT count(*), sum(id) FROM wh.events e ANTI JOIN plan p ON {CONDITION}",
+        f"SELECT count(*), max(label || amount) FROM wh.events e JOIN plan p ON {CONDITION} AND amount > quota",
+        # Some workers get an empty part.
+        f"SELECT sum(quota * amount) FROM wh.events e LEFT JOIN plan p ON {CONDITION} AND p.day = '1970-01-01'",
+    ],
+)
+def test_join_on_the_partition_column_reads_parts(cluster, client, oracle, sql):
+    assert count_partitioned_uploads(cluster, client, oracle, sql) == 1
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT count(*), count(id), sum(quota) FROM wh.events e RIGHT JOIN plan p ON {CONDITION}",
+        f"SELECT count(*), count(id), count(quota) FROM wh.events e FULL JOIN plan p ON {CONDITION}",
+        f"SELECT count(*), sum(quota) FROM plan p ANTI JOIN wh.events e ON {CONDITION}",
+        f"SELECT count(*), sum(quota) FROM plan p SEMI JOIN wh.events e ON {CONDITION}",
+        "SELECT time::DATE IN (SELECT day FROM plan), count(*) FROM wh.events GROUP BY ALL",
+        """SELECT count(*), sum(quota * amount) FROM wh.events e
+           JOIN plan p ON e.key IS NOT DISTINCT FROM p.key AND e.time::DATE IS NOT DISTINCT FROM p.day""",
+        """SELECT count(*), sum(quota * amount) FROM wh.events e
+           JOIN plan p ON e.key = p.key AND e.time::DATE + 1 = p.day""",
+        f"""WITH p AS MATERIALIZED (FROM plan)
+            SELECT count(*), sum(p.quota * amount), sum(q.quota * amount)
+            FROM wh.events e LEFT JOIN p ON {CONDITION} JOIN p q ON q.key = e.key AND q.day = '1970-01-05'""",
+    ],
+)
+def test_join_that_needs_further_rows_is_exact(cluster, client, oracle, sql):
+    count_partitioned_uploads(cluster, client, oracle, sql)
+
+
+def test_disabled_partitioning_sends_the_whole_upload(cluster, client, oracle):
+    client.execute("SET splitplan_disabled_passes = 'partition_uploads'")
+    assert count_partitioned_uploads(cluster, client, oracle, INNER_JOIN) == 0
+
+
+def test_repeated_task_reads_the_part_of_its_first_worker(cluster, client, oracle):
+    pid = cluster.get_pid("worker-1")
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        assert count_partitioned_uploads(cluster, client, oracle, INNER_JOIN) == 1
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    assert get_last_query(client)["retry_count"] > 0
