@@ -21,7 +21,14 @@ int main(int argc, char** argv) try {
     app.add_option("--windows", options.window_count);
     app.add_option("--cost-deviation", options.cost_deviation)->check(CLI::NonNegativeNumber);
     app.add_option("--cost-history", options.uses_cost_history);
-    app.add_flag_callback("--dense", [&] { options.query_types = splitplan::ListDenseQueryTypes(); });
+    app.add_option_function<std::vector<double>>(
+           "--dense",
+           [&](const auto& milliseconds) { options.query_types = splitplan::ListDenseQueryTypes(milliseconds); },
+           "The milliseconds that each of q01 to q10 needs per worker thread")
+        ->expected(10);
+    app.add_option("--users", options.user_count)->check(CLI::PositiveNumber);
+    app.add_flag("--repeated-queries", options.repeats_queries);
+    app.add_option("--client-seconds", options.client_seconds)->check(CLI::NonNegativeNumber);
     app.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
     app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
     app.add_option("--max-started-tasks", options.max_started_task_count)->check(CLI::PositiveNumber);

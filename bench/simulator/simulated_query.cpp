@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/error.hpp"
+#include "scheduler/query_cost.hpp"
 
 namespace splitplan {
 namespace {
@@ -13,14 +14,16 @@ constexpr double kMaxExtraTableShare = 0.04;
 
 }  // namespace
 
-SimulatedQuery::SimulatedQuery(SimulationContext& context, const SimulatedQueryType& type,
+SimulatedQuery::SimulatedQuery(SimulationContext& context, const SimulatedQueryType& type, const std::string& user,
                                std::function<void(bool is_ok)> on_end)
     : context_(context),
       type_(type),
       on_end_(std::move(on_end)),
       coordinator_(context.cluster.GetCoordinator(context.random())) {
     query_.request_prototype.set_query_id(std::to_string(context.random()));
+    query_.request_prototype.set_user(user);
     query_.upload_address = coordinator_.address;
+    query_.plan.set_constants_hash(context.random());
     query_.plan.set_uses_relays(context.options.worker_count > context.options.max_fan_out);
     proto::Stage& scan = *query_.plan.add_stages();
     scan.set_parallelism(proto::Stage::SPLITS);
@@ -49,7 +52,7 @@ SimulatedQuery::SimulatedQuery(SimulationContext& context, const SimulatedQueryT
 void SimulatedQuery::RequestAdmission() {
     const auto self = shared_from_this();
     const auto start_query = [self, this] { context_.events.ScheduleEventAfter(0, [self] { self->StartQuery(); }); };
-    ticket_ = coordinator_.admission.AddQuery(query_.request_prototype.query_id(), start_query, GetTime());
+    ticket_ = coordinator_.admission.AddQuery(query_.request_prototype.user(), start_query, GetTime());
     // A refused client also waits for this long, so that it does not retry in a tight loop.
     context_.events.ScheduleEvent(GetTime() + AdmissionOptions().queue_timeout,
                                   [weak_self = weak_from_this(), refused_self = ticket_ ? nullptr : self] {
@@ -62,7 +65,8 @@ void SimulatedQuery::RequestAdmission() {
 void SimulatedQuery::StartQuery() {
     if (on_end_) {
         start_time_ = GetTime();
-        query_.expected_service = coordinator_.cost_history.EstimateService(query_);
+        query_.start_time = start_time_;
+        coordinator_.cost_history.EstimateCost(query_);
         context_.cluster.WarmCaches(coordinator_, query_);
         scheduler_.emplace(query_, coordinator_.pool, coordinator_.pool.ListCompatibleWorkers(), *this, start_time_);
         CheckParts();
@@ -187,6 +191,7 @@ void SimulatedQuery::CreatePart(const StageState& stage, const TaskAssignment& a
 void SimulatedQuery::AddCopy(RunningPart& part, SimulatedHost& host, double cpu_seconds, double blocked_seconds) {
     const auto task = std::make_shared<SimulatedTask>();
     const uint32_t attempt_id = part.part.attempt_id;
+    task->user = query_.request_prototype.user();
     task->query_id = query_.request_prototype.query_id();
     task->cpu_seconds = cpu_seconds;
     task->blocked_seconds = blocked_seconds;
@@ -207,11 +212,8 @@ void SimulatedQuery::AddCopy(RunningPart& part, SimulatedHost& host, double cpu_
 }
 
 void SimulatedQuery::SubmitCopies(const RunningPart& part) {
-    using std::chrono::microseconds;
     const uint32_t thread_count = context_.options.worker_count * context_.options.thread_count;
-    const QueryProfile profile{.start_time = duration_cast<microseconds>(start_time_.time_since_epoch()),
-                               .expected_service = query_.expected_service / thread_count,
-                               .attained_service = microseconds(statistics_.cpu_microseconds() / thread_count)};
+    const QueryProfile profile = ReadQueryProfile(BuildQueryPriority(query_, statistics_, thread_count, GetTime()));
     SimulatedCluster& cluster = context_.cluster;
     const bool is_relayed = part.part.relay != part.part.worker;
     double delay_seconds = 0;

@@ -17,7 +17,8 @@ struct SimulationContext {
 /// Its pending events keep it alive. Not thread-safe.
 class SimulatedQuery final : public SchedulerActions, public std::enable_shared_from_this<SimulatedQuery> {
 public:
-    SimulatedQuery(SimulationContext& context, const SimulatedQueryType& type, std::function<void(bool is_ok)> on_end);
+    SimulatedQuery(SimulationContext& context, const SimulatedQueryType& type, const std::string& user,
+                   std::function<void(bool is_ok)> on_end);
 
     void RequestAdmission();
 

@@ -28,7 +28,7 @@ void SimulatedWorker::SubmitTask(const std::shared_ptr<SimulatedTask>& task, con
     }
     tasks_.emplace(task.get(), task);
     ++task_counts_[task->query_id];
-    task->group = &run_queue_.AddTask(task->query_id, task->query_id, *task, profile, events_.GetTime());
+    task->group = &run_queue_.AddTask(task->user, task->query_id, *task, profile, events_.GetTime());
     DispatchTasks();
 }
 
@@ -71,14 +71,14 @@ void SimulatedWorker::DispatchTasks() {
 }
 
 void SimulatedWorker::EvictTask() {
-    const auto min_class = run_queue_.FindMinClassToEvict();
-    if (!min_class) {
+    const auto min_size = run_queue_.FindMinSizeToEvict();
+    if (!min_size) {
         return;
     }
     SimulatedTask* victim = nullptr;
     run_queue_.RemoveTasksIf([&](ScheduledTask* waiting_task) {
         auto* task = static_cast<SimulatedTask*>(waiting_task);
-        if (task->has_started && task->group->size_class >= *min_class &&
+        if (task->has_started && task->group->size >= *min_size &&
             (victim == nullptr || task->used_seconds < victim->used_seconds)) {
             victim = task;
         }
@@ -113,7 +113,7 @@ void SimulatedWorker::ContinueTask(SimulatedTask& task) {
     if (task.is_cancelled) {
         RemoveTask(task);
     } else if (task.cpu_seconds > 0) {
-        run_queue_.RequeueTask(*task.group, task);
+        RunQueue::RequeueTask(*task.group, task);
     } else {
         const auto on_finish = std::move(task.on_finish);
         RemoveTask(task);

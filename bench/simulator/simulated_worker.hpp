@@ -8,6 +8,7 @@ namespace splitplan {
 
 /// Its base class only identifies it to the RunQueue.
 struct SimulatedTask : ScheduledTask {
+    std::string user;
     std::string query_id;
     double cpu_seconds = 0;
     double blocked_seconds = 0;  ///< It waits this long for storage after it starts, without a CPU slot.

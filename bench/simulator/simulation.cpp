@@ -7,9 +7,6 @@
 namespace splitplan {
 namespace {
 
-/// A client's time for its own work and the round trip.
-constexpr double kClientSeconds = 0.02;
-
 double ComputePercentile(std::vector<double>& values, size_t percent) {
     std::ranges::sort(values);
     return values.empty() ? 0 : values[values.size() * percent / 100];
@@ -20,8 +17,13 @@ public:
     explicit ClosedLoopClients(SimulationContext& context) : context_(context) {
         const auto weights = context.options.query_types | std::views::transform(&SimulatedQueryType::weight);
         type_distribution_ = {weights.begin(), weights.end()};
+        std::vector<double> activities;
+        for (uint32_t rank = 1; rank <= context.options.user_count; ++rank) {
+            activities.push_back(1.0 / rank);
+        }
+        user_distribution_ = {activities.begin(), activities.end()};
         for (uint32_t index = 0; index < context.options.concurrency; ++index) {
-            SubmitQuery();
+            SubmitQuery(index);
         }
     }
 
@@ -46,22 +48,28 @@ public:
     }
 
 private:
-    void SubmitQuery() {
-        const SimulatedQueryType& type = context_.options.query_types[type_distribution_(context_.random)];
-        const auto on_end = [this, &type, start_seconds = context_.events.GetElapsedSeconds()](bool is_ok) {
+    void SubmitQuery(size_t client_index) {
+        const SimulationOptions& options = context_.options;
+        const size_t type_index = options.repeats_queries ? client_index : type_distribution_(context_.random);
+        const size_t user_index = options.repeats_queries ? client_index : user_distribution_(context_.random);
+        const SimulatedQueryType& type = options.query_types[type_index % options.query_types.size()];
+        const auto on_end = [this, client_index, &type,
+                             start_seconds = context_.events.GetElapsedSeconds()](bool is_ok) {
             if (is_ok) {
                 (type.is_short ? short_latencies_ : long_latencies_)
-                    .push_back(context_.events.GetElapsedSeconds() + kClientSeconds - start_seconds);
+                    .push_back(context_.events.GetElapsedSeconds() + context_.options.client_seconds - start_seconds);
             } else {
                 ++context_.window.error_count;
             }
-            context_.events.ScheduleEventAfter(kClientSeconds, [this] { SubmitQuery(); });
+            context_.events.ScheduleEventAfter(context_.options.client_seconds,
+                                               [this, client_index] { SubmitQuery(client_index); });
         };
-        std::make_shared<SimulatedQuery>(context_, type, on_end)->RequestAdmission();
+        std::make_shared<SimulatedQuery>(context_, type, std::to_string(user_index), on_end)->RequestAdmission();
     }
 
     SimulationContext& context_;
     std::discrete_distribution<size_t> type_distribution_;
+    std::discrete_distribution<size_t> user_distribution_;
     std::vector<double> short_latencies_;
     std::vector<double> long_latencies_;
     double busy_seconds_ = 0;
@@ -76,9 +84,13 @@ std::vector<SimulatedQueryType> ListFreightQueryTypes() {
             {1, 0.5, 0.003, false}, {1, 1, 0.0075, false}};
 }
 
-std::vector<SimulatedQueryType> ListDenseQueryTypes() {
-    return {{30, 1, 0.0031}, {20, 1, 0.0115},      {15, 1, 0.0019},       {10, 1, 0.0175},      {8, 1, 0.00075},
-            {7, 1, 0.023},   {5, 1, 0.007, false}, {3, 1, 0.0445, false}, {1, 1, 0.525, false}, {1, 1, 0.23, false}};
+std::vector<SimulatedQueryType> ListDenseQueryTypes(const std::vector<double>& milliseconds) {
+    std::vector<SimulatedQueryType> types = ListFreightQueryTypes();
+    for (size_t index = 0; index < types.size(); ++index) {
+        types[index].table_share = 1;
+        types[index].row_group_seconds = milliseconds.at(index) / 1000 / SimulationOptions().row_groups_per_thread;
+    }
+    return types;
 }
 
 std::vector<SimulationWindow> RunSimulation(const SimulationOptions& options) {

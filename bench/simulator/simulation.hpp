@@ -19,8 +19,8 @@ struct SimulatedQueryType {
 /// Returns a model of the freight traffic.
 std::vector<SimulatedQueryType> ListFreightQueryTypes();
 
-/// Has the measured costs of the dense freight slice, per worker thread. A mean query needs 80 ms.
-std::vector<SimulatedQueryType> ListDenseQueryTypes();
+/// Returns the ten freight queries, each of which needs its element of `milliseconds` per worker thread.
+std::vector<SimulatedQueryType> ListDenseQueryTypes(const std::vector<double>& milliseconds);
 
 /// A pause stops a whole worker. After a kill, its calls fail, and it leaves the membership some seconds later. With
 /// slow storage, it answers probes but each of its tasks waits until the fault ends. A starved worker is ten times
@@ -31,6 +31,10 @@ struct SimulationOptions {
     uint64_t seed = 1;
     std::vector<SimulatedQueryType> query_types = ListFreightQueryTypes();
     uint32_t concurrency = 150;  ///< Queries in flight, in a closed loop.
+    uint32_t user_count = 400;   ///< Their activity is Zipf-distributed.
+    /// Each client is a user of its own, and repeats the element of `query_types` with its index.
+    bool repeats_queries = false;
+    double client_seconds = 0.02;  ///< A client's time for its own work and the round trip.
     double window_seconds = 20;
     uint32_t window_count = 3;
     double cost_deviation = 0;      ///< Of the logarithm of a factor on each query's `row_group_seconds`.

@@ -9,8 +9,8 @@ It took 0.03 to 0.04 s without the history, and again once it had finished and l
 a filter on the cluster key nor the size of a small local table changes that count much. The query joins the class of its expectation and waits
 there for every older query. If it times out first, it leaves no sample, so the next one waits too.
 
-**Fix.** None, and no code was tried. A history per user would protect users from each other, but make each user's first query of a shape unknown.
-A trial slice for every query would cover all cases, but start the tasks of long queries early. Both need a measurement at peak.
-`SET splitplan_disabled_passes = 'hash_plan_shape'` avoids it for a session.
+**Fix.** Each sample records its constants and uploads. Samples of a single variant give no expectation for another, and a query's own variant corrects the shape's.
+The first run of a cheap variant still waits if most recent runs of its shape, with two or more variants, were long. A trial slice for every query would cover that,
+but start the tasks of long queries early.
 
 **Test.** `tests/scheduling/test_cheap_query_of_expensive_shape.py`

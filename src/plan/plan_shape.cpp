@@ -12,9 +12,11 @@
 namespace splitplan {
 namespace {
 
-void HashExpressionShape(const duckdb::Expression& expression, uint64_t& hash) {
+void HashExpressionShape(const duckdb::Expression& expression, PlanHashes& hashes) {
+    uint64_t& hash = hashes.shape_hash;
     switch (expression.GetExpressionClass()) {
         case duckdb::ExpressionClass::BOUND_CONSTANT:
+            hashes.constants_hash = absl::HashOf(hashes.constants_hash, expression.Hash());
             return;
         case duckdb::ExpressionClass::BOUND_COLUMN_REF: {
             const duckdb::ColumnBinding& binding = expression.Cast<duckdb::BoundColumnRefExpression>().binding;
@@ -33,23 +35,25 @@ void HashExpressionShape(const duckdb::Expression& expression, uint64_t& hash) {
             hash = absl::HashOf(hash, expression.GetExpressionType());
     }
     duckdb::ExpressionIterator::EnumerateChildren(
-        expression, [&](const duckdb::Expression& child) { HashExpressionShape(child, hash); });
+        expression, [&](const duckdb::Expression& child) { HashExpressionShape(child, hashes); });
 }
 
 }  // namespace
 
-uint64_t HashPlanShape(duckdb::LogicalOperator& plan) {
-    uint64_t hash = absl::HashOf(plan.type);
+PlanHashes HashPlanShape(duckdb::LogicalOperator& plan) {
+    PlanHashes hashes{.shape_hash = absl::HashOf(plan.type)};
     if (const auto* scan = dynamic_cast<const LogicalRemoteScan*>(&plan)) {
-        hash = absl::HashOf(scan->table.name(), scan->view_id,
-                            static_cast<const std::vector<uint32_t>&>(scan->column_ids));
+        hashes.shape_hash = absl::HashOf(scan->table.name(), scan->view_id,
+                                         static_cast<const std::vector<uint32_t>&>(scan->column_ids));
     }
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(
-        plan, [&](duckdb::unique_ptr<duckdb::Expression>* expression) { HashExpressionShape(**expression, hash); });
+        plan, [&](duckdb::unique_ptr<duckdb::Expression>* expression) { HashExpressionShape(**expression, hashes); });
     for (const auto& child : plan.children) {
-        hash = absl::HashOf(hash, HashPlanShape(*child));
+        const PlanHashes child_hashes = HashPlanShape(*child);
+        hashes.shape_hash = absl::HashOf(hashes.shape_hash, child_hashes.shape_hash);
+        hashes.constants_hash = absl::HashOf(hashes.constants_hash, child_hashes.constants_hash);
     }
-    return hash;
+    return hashes;
 }
 
 }  // namespace splitplan

@@ -5,8 +5,14 @@
 
 namespace splitplan {
 
-/// Hashes the operators, functions, column references, tables and views of `plan`. Ignores its constants, the lengths
-/// of its lists of constants, and the rows of its uploads. It is for estimates: different shapes can collide.
-uint64_t HashPlanShape(duckdb::LogicalOperator& plan);
+/// They are for estimates: different plans can collide.
+struct PlanHashes {
+    /// Of the operators, functions, column references, tables and views. Ignores the constants, the lengths of the
+    /// lists of constants, and the rows of the uploads.
+    uint64_t shape_hash = 0;
+    uint64_t constants_hash = 0;
+};
+
+PlanHashes HashPlanShape(duckdb::LogicalOperator& plan);
 
 }  // namespace splitplan

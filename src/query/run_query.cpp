@@ -60,7 +60,7 @@ private:
         query.max_task_milliseconds = resources_.limits.max_task_milliseconds;
         query.batch_segment_count = resources_.limits.scan_batch_segments;
         query.start_time = start_time_;
-        query.expected_service = resources_.cost_history->EstimateService(query);
+        resources_.cost_history->EstimateCost(query);
         const PlanSettings& settings = query.request_prototype.settings();
         // A background query reads its rows once, from the workers that have them for other queries.
         if (!query.request_prototype.is_background() && !IsPassDisabled(settings, "replica_groups")) {
@@ -95,7 +95,7 @@ private:
     StagedQuery staged_;  ///< For the next call of RunStages.
     StagedQuery running_;
     ObservedRowCounts observed_row_counts_;
-    std::chrono::system_clock::time_point start_time_ = std::chrono::system_clock::now();
+    std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
     int revision_count_ = 0;
 };
 

@@ -18,6 +18,8 @@ namespace {
 /// Loader threads mostly wait for the object store, so there are more of them than decoders.
 constexpr uint32_t kMinLoaderCount = 8;
 constexpr uint32_t kLoadersPerDecoder = 4;
+/// The query that happens to fill the cache pays only a part. One that reads far more than it keeps still falls behind.
+constexpr uint32_t kQueriesPerFill = 4;
 constexpr uint32_t kMinDiskReaderCount = 4;
 constexpr uint32_t kDiskReadersPerDecoder = 2;
 constexpr uint32_t kDecodersPerIndexBuilder = 8;
@@ -90,7 +92,8 @@ ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& op
       disk_cache_(options.directory, options.disk_capacity_bytes, options.thread_count),
       store_loads_({.thread_count = std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count),
                     .slot_count = options.thread_count,
-                    .unreported_cost = &LoadAccount::unreported_store_microseconds}),
+                    .unreported_cost = &LoadAccount::unreported_store_microseconds,
+                    .charge_divisor = kQueriesPerFill}),
       disk_loads_({.thread_count = std::max(kMinDiskReaderCount, kDiskReadersPerDecoder * options.thread_count),
                    .slot_count = options.thread_count}),
       index_builds_({.thread_count = 1 + (options.thread_count / kDecodersPerIndexBuilder)}) {}

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
+#include <bit>
 #include <cstdint>
 #include <memory>
 
@@ -10,12 +10,8 @@ namespace splitplan {
 
 /// Costs are in microseconds of one CPU slot. Thread-safe.
 struct LoadAccount {
-    /// Orders queries by `level`, below 256, and then by `start_time`.
-    static constexpr uint64_t MakeRank(uint32_t level, std::chrono::microseconds start_time) {
-        constexpr uint32_t kTimeBitCount = 56;
-        return (uint64_t{level} << kTimeBitCount) |
-               (static_cast<uint64_t>(start_time.count()) % (1ULL << kTimeBitCount));
-    }
+    /// Preserves the order of positive values.
+    static constexpr uint64_t MakeRank(double value) { return std::bit_cast<uint64_t>(value); }
 
     std::atomic<uint64_t> rank = 0;  ///< The queued load with the lowest rank starts next.
     /// The cost of the loads that the run queue has not yet added to the query's service.

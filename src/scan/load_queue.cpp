@@ -62,7 +62,7 @@ void LoadQueue::RunLoad(const Load& load) const {
             (std::chrono::steady_clock::now() - start_time) * options_.slot_count / options_.thread_count;
         const uint64_t cost =
             std::max(GetThreadCpuTime() - start_cpu_time, thread_share) / std::chrono::microseconds(1);
-        load.priority->uncharged_microseconds += cost;
+        load.priority->uncharged_microseconds += cost / options_.charge_divisor;
         (*load.priority).*options_.unreported_cost += cost;
     }
 }

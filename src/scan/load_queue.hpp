@@ -18,6 +18,8 @@ struct LoadQueueOptions {
     /// A load that occupies all threads costs as much as one that occupies this many CPU slots.
     uint32_t slot_count = 1;
     std::atomic<uint64_t> LoadAccount::* unreported_cost = &LoadAccount::unreported_disk_microseconds;
+    /// A query is charged this fraction of a load's cost, if later queries share the result.
+    uint32_t charge_divisor = 1;
     /// One in this many loads is the oldest, whatever its rank, so that none starves.
     uint32_t oldest_load_interval = 4;
 };

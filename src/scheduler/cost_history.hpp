@@ -11,10 +11,12 @@
 namespace splitplan {
 
 struct CostHistoryOptions {
-    size_t max_shape_count = 20'000;
-    size_t max_sample_count = 8;  ///< Per shape.
+    size_t max_key_count = 20'000;  ///< Of shapes, and likewise of users.
+    size_t max_sample_count = 16;   ///< Per shape and per user.
     /// A sample is scaled up by at most this factor, because part of its cost does not grow with its rows.
     double max_row_ratio = 4;
+    /// The number of recent queries with which a new one is compared.
+    size_t arrival_count = 2048;
 };
 
 /// The estimates err on the low side: a query that exceeds its estimate is demoted as it runs, whereas one whose
@@ -23,28 +25,43 @@ class CostHistory {
 public:
     explicit CostHistory(const CostHistoryOptions& options = {}) : options_(options) {}
 
-    /// Returns the lower quartile of the shape's samples, scaled by rows, or 0 if it has none.
-    [[nodiscard]] std::chrono::microseconds EstimateService(const ExecutableQuery& query);
+    /// Sets `expected_service`, `routine_service` and `is_deferred` of a query that is about to start.
+    void EstimateCost(ExecutableQuery& query);
     /// `statistics` sums the finished tasks. If the query did not finish, they count only if they exceed its
     /// `expected_service`. Loads from the object store do not count, because the next query finds their columns cached.
     void RecordQuery(const ExecutableQuery& query, const proto::ExecutionStatistics& statistics, bool has_finished);
 
 private:
     struct Sample {
+        uint64_t variant_hash = 0;  ///< Of the query's shape, constants and uploads.
         double row_count = 0;
         double microseconds = 0;
     };
-    using SamplesByShape = absl::flat_hash_map<uint64_t, std::vector<Sample>>;
 
-    /// Returns nullptr for an unknown shape. Moves a known one to `recent_samples_`.
-    std::vector<Sample>* FindSamples(uint64_t shape_hash);
-    std::vector<Sample>& AddShape(uint64_t shape_hash, std::vector<Sample> samples);
+    /// The last samples of each recently used key.
+    class SampleStore {
+    public:
+        /// The result is valid until the next call.
+        std::vector<Sample>& GetSamples(uint64_t key, const CostHistoryOptions& options);
+
+    private:
+        /// When the recent generation is full, it replaces the older one.
+        absl::flat_hash_map<uint64_t, std::vector<Sample>> recent_samples_;
+        absl::flat_hash_map<uint64_t, std::vector<Sample>> older_samples_;
+    };
+
+    /// Returns the lower quartile of `shape_samples`, scaled by rows. Samples of the query's own variant correct it.
+    /// Returns 0 if all are of one other variant, which says little about the shape.
+    [[nodiscard]] double EstimateMicroseconds(const Sample& query, const std::vector<Sample>& shape_samples,
+                                              const std::vector<Sample>& user_samples) const;
+    void RecordArrival(double expected_microseconds);
 
     const CostHistoryOptions options_;
     std::mutex mutex_;
-    /// When the recent generation is full, it replaces the older one.
-    SamplesByShape recent_samples_;
-    SamplesByShape older_samples_;
+    SampleStore samples_by_shape_;
+    SampleStore samples_by_user_;
+    std::vector<double> arrival_microseconds_;  ///< The expectations of recent queries, oldest first.
+    double min_deferred_microseconds_ = std::numeric_limits<double>::infinity();
 };
 
 }  // namespace splitplan

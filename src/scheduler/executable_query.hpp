@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -52,8 +53,10 @@ struct ExecutableQuery {
     bool chains_stages = false;  ///< Stages with one task can share a call with their consumers.
     /// Workers end the tasks at this time, also if the coordinator is paused or unreachable.
     std::chrono::steady_clock::time_point task_deadline = std::chrono::steady_clock::time_point::max();
-    std::chrono::system_clock::time_point start_time = std::chrono::system_clock::now();
-    std::chrono::microseconds expected_service{0};  ///< Summed over all threads; 0 if it is unknown.
+    std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
+    std::chrono::microseconds expected_service{0};             ///< Summed over all threads; 0 if it is unknown.
+    std::optional<std::chrono::microseconds> routine_service;  ///< Likewise summed. See proto::QueryPriority.
+    bool is_deferred = false;
 };
 
 }  // namespace splitplan

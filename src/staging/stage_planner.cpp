@@ -66,12 +66,13 @@ proto::StagePlan PlanStages(duckdb::ClientContext& context, duckdb::unique_ptr<d
         }
         builder.ChooseRelays(*plan);
         const auto result_columns = plan->GetColumnBindings();
-        const uint64_t shape_hash = HashPlanShape(*plan);
+        const PlanHashes hashes = HashPlanShape(*plan);
         proto::StagePlan stages =
             builder.FinishPlan(staging::DistributeResult(builder, std::move(plan), result_columns));
         // Without the hash, the query has no cost history, and workers order it by its attained service alone.
         if (!PassRunner(context).IsDisabled("hash_plan_shape")) {
-            stages.set_shape_hash(shape_hash);
+            stages.set_shape_hash(hashes.shape_hash);
+            stages.set_constants_hash(hashes.constants_hash);
         }
         return stages;
     } catch (const duckdb::Exception& exception) {

@@ -38,6 +38,22 @@ void RecordEvictedCpuTime(const std::string& resource, std::chrono::nanoseconds 
     discarded_seconds.Add({{"resource", resource}}).Increment(std::chrono::duration<double>(cpu_time).count());
 }
 
+QueryProfile ReadQueryProfile(const proto::QueryPriority& priority) {
+    using std::chrono::microseconds;
+    QueryProfile profile{.age = microseconds(priority.age_microseconds()),
+                         .expected_service = microseconds(priority.expected_service_microseconds()),
+                         .attained_service = microseconds(priority.attained_service_microseconds()),
+                         .routine_service = microseconds(priority.routine_service_microseconds()),
+                         .is_deferred = priority.is_deferred()};
+    if (!priority.has_routine_service_microseconds() && !priority.is_deferred()) {
+        profile.routine_service = std::chrono::hours(1);  // A user's first query defines what is usual for it.
+    }
+    if (priority.has_timeout_microseconds()) {
+        profile.timeout = microseconds(priority.timeout_microseconds());
+    }
+    return profile;
+}
+
 void ScheduledTask::Thread::PinToCurrentCore() {
     cpu_set_t allowed_cores{};
     cpu_set_t current_core{};
@@ -84,6 +100,20 @@ void ScheduledTask::RunBlocking(const std::function<void()>& operation) {
         scheduler_->WaitForSlot(*this, lock);
     };
     operation();
+}
+
+void ScheduledTask::RunMemoryWait(const std::function<void()>& operation) {
+    {
+        const std::scoped_lock lock(scheduler_->mutex_);
+        ++group_->memory_wait_count;
+    }
+    RunBlocking([&] {
+        const absl::Cleanup end_wait = [this] {
+            const std::scoped_lock lock(scheduler_->mutex_);
+            --group_->memory_wait_count;
+        };
+        operation();
+    });
 }
 
 void ScheduledTask::RunUncharged(const std::function<void()>& operation) {
@@ -156,15 +186,9 @@ void CpuScheduler::SubmitTasks(const std::string& user, const std::string& group
 
 void CpuScheduler::SubmitTasks(const proto::RunTasksRequest& request, std::vector<TaskFunction> functions,
                                const std::stop_token& stop_token) {
-    using std::chrono::microseconds;
-    const proto::QueryPriority& priority = request.priority();
-    QueryProfile profile{.start_time = microseconds(priority.start_time_microseconds()),
-                         .expected_service = microseconds(priority.expected_service_microseconds()),
-                         .attained_service = microseconds(priority.attained_service_microseconds()),
-                         .is_background = request.is_background()};
-    if (priority.has_timeout_microseconds()) {
-        profile.timeout = microseconds(priority.timeout_microseconds());
-    }
+    QueryProfile profile = ReadQueryProfile(request.priority());
+    profile.is_background = request.is_background();
+    profile.is_urgent = request.is_urgent();
     SubmitTasks(request.user(), request.query_id(), std::move(functions), stop_token, profile);
 }
 
@@ -283,8 +307,8 @@ void CpuScheduler::StartTask(ScheduledTask& task) {
 }
 
 void CpuScheduler::EvictTask() {
-    const auto min_class = run_queue_.FindMinClassToEvict();
-    if (!min_class || steady_clock::now() < next_eviction_time_) {
+    const auto min_size = run_queue_.FindMinSizeToEvict();
+    if (!min_size || steady_clock::now() < next_eviction_time_) {
         return;
     }
     ScheduledTask* victim = nullptr;
@@ -293,7 +317,7 @@ void CpuScheduler::EvictTask() {
         if (task == nullptr || thread.running_task != nullptr || task->ShouldExit()) {
             continue;
         }
-        if (task->group_->size_class >= *min_class && task->group_->size_class != RunQueue::kMaintenanceClass &&
+        if (task->group_->size >= *min_size && !task->group_->profile.is_background &&
             (victim == nullptr || task->service_ < victim->service_)) {
             victim = task;
         }
@@ -368,7 +392,7 @@ void CpuScheduler::WaitForSlot(ScheduledTask& task, std::unique_lock<std::mutex>
     if (std::exchange(task.is_promoted_, false) || task.ShouldExit()) {
         promoted_tasks_.push_back(&task);
     } else {
-        run_queue_.RequeueTask(*task.group_, task);
+        RunQueue::RequeueTask(*task.group_, task);
     }
     DispatchTasks(task.thread_);
     task.thread_->slot_granted.wait(lock, [&] { return task.thread_->running_task != nullptr; });

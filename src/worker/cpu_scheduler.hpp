@@ -20,6 +20,8 @@ class CpuScheduler;
 /// Adds work that must be repeated to the metric splitplan_evicted_task_cpu_seconds_total.
 void RecordEvictedCpuTime(const std::string& resource, std::chrono::nanoseconds cpu_time);
 
+QueryProfile ReadQueryProfile(const proto::QueryPriority& priority);
+
 /// A task's handle to the scheduler. Only the task's own thread can call it.
 class ScheduledTask {
 public:
@@ -27,6 +29,8 @@ public:
     bool YieldCpu();
     /// Releases the CPU slot for the duration of `operation`.
     void RunBlocking(const std::function<void()>& operation);
+    /// Like RunBlocking, for a wait for the memory of other tasks. Those then run before further large tasks start.
+    void RunMemoryWait(const std::function<void()>& operation);
     /// Runs `operation` in the task's slot, and ends the slice. That slice does not raise the query's service.
     void RunUncharged(const std::function<void()>& operation);
     /// Returns the account of the task's query, for the loads that it requests.
@@ -115,7 +119,7 @@ private:
     /// Skips the unstarted tasks while no thread is idle and none can be created.
     ScheduledTask* PopRunnableTask();
     void StartTask(ScheduledTask& task);
-    /// Stops the task with the least service in the classes from RunQueue::FindMinClassToEvict, if there are any.
+    /// Stops the task with the least service among those of RunQueue::FindMinSizeToEvict, if there are any.
     void EvictTask();
     void QueuePromotedTasks();
     /// Charges the CPU time that the task's thread has used since the last call.

@@ -3,37 +3,58 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <numbers>
 #include <ranges>
 #include <utility>
 
 namespace splitplan {
 namespace {
 
+using Seconds = std::chrono::duration<double>;
+
 /// Spans the gaps between a query's stages.
 constexpr std::chrono::seconds kIdleGroupTtl{10};
 /// An update visits every group.
 constexpr std::chrono::milliseconds kUpdateInterval{250};
-/// Wide classes let long queries of similar size run in arrival order, which minimizes their p99.
-constexpr uint32_t kDoublingsPerLongClass = 3;
-/// Each class but the first starts at most this fraction of the tasks, and one query half of that.
-constexpr uint32_t kClassQuotaDivisor = 3;
 
-/// A short class's weight grows with its queries only up to this many, and falls with its size above a multiple of the
-/// mean. Otherwise the largest class would get so much that the queue of a saturated worker forms in smaller ones.
-constexpr uint32_t kMaxWeightedGroupCount = 16;
-constexpr double kMaxFullWeightSizePerMean = 4;
-constexpr double kAveragedGroupCount = 256;
-
-/// Expectations are low and costs vary, and a query that moves to a larger class waits there with its started tasks.
+/// A query that is twice as large waits 8 times as long. So queries of similar size run nearly in arrival order, and
+/// one of a tenth the size overtakes a backlog of minutes. See journal/age-over-size.md.
+constexpr double kMainSizeExponent = 3;
+/// Beside sessions that each repeat one size, this minimizes the wait of the median session.
+constexpr double kRoutineSizeExponent = 0.5;
+/// Added to every age, so that new queries run in the order of their sizes.
+constexpr std::chrono::seconds kInitialAge{1};
+/// Sizes that differ by this factor are far apart, for the purposes of deadlines and evictions.
+constexpr int kFarLargerFactor = 4;
+/// Expectations are low and costs vary.
 constexpr int kToleratedServicePerExpectation = 3;
 
-/// A query beyond the tolerated service is taken to be halfway through its excess. Progress does not lower the size:
-/// the oldest query of a class runs first anyway, and if it left, the class's share would start the next one beside it.
+/// A smaller query has no quota of started tasks.
+constexpr std::chrono::milliseconds kTinySize{10};
+/// A larger query is never routine, and has the quota of a deferred one.
+constexpr std::chrono::seconds kLargeSize{1};
+/// A user with more queries of one size class has no routine ones.
+constexpr uint32_t kMaxRoutineGroupCount = 2;
+
+bool HasExpectation(const RunQueue::Group& group) { return group.profile.expected_service.count() > 0; }
+
+bool IsLarge(const RunQueue::Group& group) { return group.profile.is_deferred || group.size >= kLargeSize; }
+
+/// A query that has exceeded its expectation is taken to be halfway through its excess, and an unknown one about
+/// halfway. Its size rises in steps, so that several of them do not alternate with every slice.
 std::chrono::nanoseconds EstimateGroupSize(const RunQueue::Group& group) {
     const std::chrono::nanoseconds expected_service = group.profile.expected_service;
+    if (!HasExpectation(group)) {
+        return std::chrono::nanoseconds(3 * std::bit_floor<uint64_t>(group.attained_service.count()));
+    }
     return std::max(expected_service,
                     2 * (group.attained_service - (kToleratedServicePerExpectation * expected_service)));
+}
+
+/// Returns 0 below `min_size`, and one more for each `doubling_count` doublings from there, up to `max_class`.
+uint32_t ClassifySize(std::chrono::nanoseconds size, std::chrono::nanoseconds min_size, uint32_t doubling_count,
+                      uint32_t max_class) {
+    const uint32_t bit_count = std::bit_width(static_cast<uint64_t>(size / min_size));
+    return std::min((bit_count + doubling_count - 1) / doubling_count, max_class);
 }
 
 }  // namespace
@@ -48,53 +69,48 @@ RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& g
     if (is_new) {
         group.id = &position->first;
         group.profile = profile;
+        group.start_time = now - profile.age;
         group.deadline = profile.timeout ? std::optional(now + *profile.timeout) : std::nullopt;
         group.arrival_index = arrival_count_++;
-        const double size = std::chrono::duration<double>(profile.expected_service) / options_.first_class_service;
-        const double short_size = std::clamp<double>(size, 1 / kMaxFullWeightSizePerMean, 1U << (kFirstLongClass - 1));
-        mean_size_ = std::lerp(mean_size_, short_size, 1 / kAveragedGroupCount);
     }
-    UnlinkGroup(group);
     group.attained_service = std::max<std::chrono::nanoseconds>(group.attained_service, profile.attained_service);
     if (group.unfinished_task_count++ == 0) {
         group.user = user_counts_.try_emplace(user).first;
     }
     group.unstarted_tasks.push_back(&task);
-    LinkGroup(group);
+    UpdateGroup(group);
     return group;
 }
 
 ScheduledTask* RunQueue::PopTask(TimePoint now, bool can_start_task) {
     UpdateAllGroups(now);
-    can_start_task &= CountStartedTasks() < options_.max_started_task_count;
-    while (Group* group = SelectGroup(can_start_task)) {
-        const uint64_t selected_rank = group->rank;
-        UpdateGroup(*group);
-        if (group->rank > selected_rank) {
-            continue;
-        }
-        UnlinkGroup(*group);
-        auto& tasks = group->started_tasks.empty() ? group->unstarted_tasks : group->started_tasks;
-        ScheduledTask* task = tasks.front();
-        tasks.pop_front();
-        LinkGroup(*group);
-        return task;
+    can_start_task &= started_task_count_ < options_.max_started_task_count;
+    Selection selection = SelectGroup(can_start_task);
+    while (selection.group != nullptr && UpdateGroup(*selection.group)) {
+        selection = SelectGroup(can_start_task);
     }
-    return nullptr;
+    if (selection.group == nullptr) {
+        return nullptr;
+    }
+    Group& group = *selection.group;
+    group.charged_lane = selection.lane;
+    group.is_guaranteed = selection.is_guaranteed;
+    auto& tasks = group.started_tasks.empty() ? group.unstarted_tasks : group.started_tasks;
+    ScheduledTask* task = tasks.front();
+    tasks.pop_front();
+    return task;
 }
 
 void RunQueue::RemoveTasksIf(const std::function<bool(ScheduledTask*)>& predicate) {
     for (Group& group : std::views::values(active_groups_)) {
-        if (std::erase_if(group.started_tasks, predicate) + std::erase_if(group.unstarted_tasks, predicate) > 0) {
-            UpdateGroup(group);
-        }
+        std::erase_if(group.started_tasks, predicate);
+        std::erase_if(group.unstarted_tasks, predicate);
     }
 }
 
 void RunQueue::StartTask(Group& group) {
-    UnlinkGroup(group);
     ++group.started_task_count;
-    LinkGroup(group);
+    ++started_task_count_;
 }
 
 void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds cpu_time) {
@@ -103,31 +119,14 @@ void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds cpu_time) {
 }
 
 void RunQueue::ChargeShares(const Group& group, std::chrono::nanoseconds cpu_time) {
-    const std::chrono::duration<double> max_credit = options_.stall_timeout * options_.slot_count;
-    double short_weight = 0;
-    for (uint32_t index = 0; index < kFirstLongClass; ++index) {
-        short_weight += GetShortClassWeight(index);
-    }
-    const auto long_class_count = std::ranges::count_if(&classes_[kFirstLongClass], &classes_[kMaintenanceClass],
-                                                        [](const auto& item) { return item.group_count > 0; });
-    for (uint32_t index = 0; index < kClassCount; ++index) {
-        SizeClass& size_class = classes_[index];
-        if (size_class.group_count == 0) {
-            size_class.credit = std::min<std::chrono::duration<double>>(
-                size_class.credit + (cpu_time * options_.saved_share), max_credit * (index < kFirstLongClass ? 1 : 0));
-        }
-        if (!size_class.IsWaiting() && index != group.size_class) {
-            continue;
-        }
-        double share = options_.maintenance_share;
-        if (index < kFirstLongClass) {
-            share = options_.short_share * GetShortClassWeight(index) / short_weight;
-        } else if (index < kMaintenanceClass) {
-            share = options_.long_share / static_cast<double>(long_class_count);
-        }
-        const double net_share = index == group.size_class ? share - 1 : share;
-        size_class.credit = std::clamp<std::chrono::duration<double>>(size_class.credit + (cpu_time * net_share),
-                                                                      -max_credit, max_credit);
+    const Seconds max_credit = 2 * options_.stall_timeout * options_.slot_count;
+    const uint32_t end_index = group.is_guaranteed ? group.charged_lane + 1 : kMainLane;
+    for (uint32_t index = 0; index < end_index; ++index) {
+        Lane& lane = lanes_[index];
+        // An empty lane repays its debt, and saves nothing.
+        const double net_share = GetShare(static_cast<LaneIndex>(index)) - (index == group.charged_lane ? 1 : 0);
+        lane.credit = std::clamp<Seconds>(lane.credit + (cpu_time * net_share), -max_credit,
+                                          lane.groups.empty() ? Seconds(0) : max_credit);
     }
 }
 
@@ -135,89 +134,119 @@ void RunQueue::ChargeBlockedTime(Group& group, std::chrono::nanoseconds duration
     AddService(group, duration / options_.max_started_task_count);
 }
 
-void RunQueue::RequeueTask(Group& group, ScheduledTask& task) {
-    group.started_tasks.push_front(&task);
-    UpdateGroup(group);
-}
-
 void RunQueue::RestartTask(Group& group, ScheduledTask& task) {
-    UnlinkGroup(group);
     group.unstarted_tasks.push_front(&task);
     --group.started_task_count;
-    LinkGroup(group);
+    --started_task_count_;
 }
 
 void RunQueue::FinishTask(Group& group, TimePoint now) {
-    UnlinkGroup(group);
     --group.started_task_count;
+    --started_task_count_;
     group.last_finish_time = now;
     if (--group.unfinished_task_count == 0) {
+        UpdateGroup(group);
         if (std::ranges::max(group.user->second) == 0) {
             user_counts_.erase(group.user);
         }
         idle_groups_.insert(active_groups_.extract(*group.id));
     }
-    LinkGroup(group);
 }
 
-std::optional<uint32_t> RunQueue::FindMinClassToEvict() const {
-    const Group* group = CountStartedTasks() < options_.max_started_task_count ? nullptr : SelectGroup(true);
+std::optional<std::chrono::nanoseconds> RunQueue::FindMinSizeToEvict() const {
+    if (started_task_count_ < options_.max_started_task_count) {
+        return std::nullopt;
+    }
+    const Group* group = FindRunnableGroup(kMainLane, /*can_start_task=*/true);
+    if (group != nullptr && !group->started_tasks.empty()) {
+        group = SelectGroup(/*can_start_task=*/true).group;
+    }
     if (group == nullptr || !group->started_tasks.empty()) {
         return std::nullopt;
     }
-    const uint32_t size_class = group->size_class == kMaintenanceClass ? kFirstLongClass : group->size_class;
-    const uint32_t min_class = size_class + (size_class < kFirstLongClass ? 2 : 1);
-    const bool holds_most = 2 * CountStartedTasks(min_class, kMaintenanceClass) > options_.max_started_task_count;
-    return holds_most ? std::optional(min_class) : std::nullopt;
+    const auto min_size = kFarLargerFactor * std::max<std::chrono::nanoseconds>(group->size, kTinySize / 2);
+    uint32_t larger_count = 0;
+    for (const Group& other : std::views::values(active_groups_)) {
+        larger_count += other.size >= min_size && !other.profile.is_background ? other.started_task_count : 0;
+    }
+    return 2 * larger_count > options_.max_started_task_count ? std::optional(min_size) : std::nullopt;
 }
 
-void RunQueue::UnlinkGroup(Group& group) {
-    if (group.unfinished_task_count == 0) {
-        return;
+bool RunQueue::UpdateGroup(Group& group) {
+    if (group.size_class) {
+        --group.user->second[*std::exchange(group.size_class, std::nullopt)];
     }
-    SizeClass& size_class = classes_[group.size_class];
-    size_class.resumable_groups.erase({group.rank, group.arrival_index});
-    size_class.startable_groups.erase({group.rank, group.arrival_index});
-    size_class.started_task_count -= group.started_task_count;
-    --size_class.group_count;
-    --group.user->second[group.base_class];
+    std::array<std::optional<double>, kLaneCount> ranks;
+    if (group.unfinished_task_count > 0) {
+        // Background queries have their shares, so their sizes only put them behind the short or all other queries.
+        const std::chrono::nanoseconds background_size = group.profile.is_urgent ? kLargeSize : std::chrono::hours(1);
+        group.size =
+            group.profile.is_background ? background_size : std::max(EstimateGroupSize(group), options_.time_slice);
+        group.size_class = ClassifySize(group.size, kTinySize, 1, group.user->second.size() - 1);
+        ++group.user->second[*group.size_class];
+        ranks = ComputeRanks(group);
+    }
+    if (ranks == group.ranks) {
+        return false;
+    }
+    for (uint8_t index = 0; index < kLaneCount; ++index) {
+        if (const auto old_rank = std::exchange(group.ranks[index], ranks[index])) {
+            lanes_[index].groups.erase({*old_rank, group.arrival_index});
+        }
+        if (const auto rank = ranks[index]) {
+            lanes_[index].groups[{*rank, group.arrival_index}] = &group;
+        }
+    }
+    if (const auto rank = ranks[kMainLane]) {
+        group.load_account->rank.store(LoadAccount::MakeRank(*rank), std::memory_order_relaxed);
+    }
+    return true;
 }
 
-void RunQueue::LinkGroup(Group& group) {
-    if (group.unfinished_task_count == 0) {
-        return;
+std::array<std::optional<double>, RunQueue::kLaneCount> RunQueue::ComputeRanks(Group& group) const {
+    const QueryProfile& profile = group.profile;
+    const double age_seconds = Seconds(update_time_ - group.start_time + kInitialAge).count();
+    const double size_seconds = Seconds(group.size).count();
+    std::array<std::optional<double>, kLaneCount> ranks;
+    if (profile.is_background) {
+        group.ranked_seconds = size_seconds;
+        ranks[profile.is_urgent ? kUrgentLane : kMaintenanceLane] = 1 / age_seconds;
+        ranks[kMainLane] = std::pow(size_seconds, kMainSizeExponent) / age_seconds;
+        return ranks;
     }
-    const auto size = std::max(EstimateGroupSize(group), options_.time_slice);
-    group.base_class = group.profile.is_background ? kMaintenanceClass : ClassifyService(size);
-    const double user_factor = ++group.user->second[group.base_class] / static_cast<double>(user_counts_.size());
-    group.size_class = std::max(group.base_class, ClassifyService(size * user_factor));
-    // In arrival order, every query of an overloaded class would start just before its deadline, and none finish.
-    const bool is_late = group.deadline && (*group.deadline - now_) * options_.long_share <
-                                               group.profile.expected_service - group.attained_service;
-    group.rank = LoadAccount::MakeRank((2 * group.size_class) + (is_late ? 1 : 0), group.profile.start_time);
-    group.load_account->rank.store(group.rank, std::memory_order_relaxed);
+    const uint32_t user_group_count = group.user->second[group.size_class.value_or(0)];
+    const auto user_count = static_cast<double>(user_counts_.size());
+    // In arrival order, every query of an overloaded size would start just before its deadline, and none finish.
+    const bool is_late = group.deadline && *group.deadline - update_time_ <
+                                               kFarLargerFactor * (profile.expected_service - group.attained_service);
+    // A query that is under way holds memory, so one of similar size and age should not overtake it.
+    const bool is_under_way = HasExpectation(group) && 8 * group.attained_service > profile.expected_service;
+    const double weighted_age = age_seconds * (is_under_way ? 2 : 1);
 
-    SizeClass& size_class = classes_[group.size_class];
-    ++size_class.group_count;
-    size_class.started_task_count += group.started_task_count;
-    if (!group.started_tasks.empty()) {
-        size_class.resumable_groups[{group.rank, group.arrival_index}] = &group;
-    } else if (!group.unstarted_tasks.empty() && group.started_task_count < GetQuota(group.size_class, 2)) {
-        size_class.startable_groups[{group.rank, group.arrival_index}] = &group;
+    const double late_factor = is_late ? kFarLargerFactor : 1;
+    group.ranked_seconds = size_seconds * late_factor * (profile.is_deferred ? kDeferralFactor : 1) *
+                           (user_count > 1 ? std::max(1.0, user_group_count / user_count) : 1);
+    ranks[kMainLane] = std::pow(group.ranked_seconds, kMainSizeExponent) / weighted_age;
+    const uint32_t oldest_lane =
+        IsLarge(group)
+            ? kOldestLargeLane + ClassifySize(group.size, 8 * kLargeSize, 3, kMaintenanceLane - kOldestLargeLane - 1)
+            : kOldestShortLane;
+    ranks[oldest_lane] = is_late ? age_seconds : 1 / age_seconds;
+    const auto known_service = std::max<std::chrono::nanoseconds>(profile.expected_service, group.attained_service);
+    if (known_service < std::min<std::chrono::nanoseconds>(profile.routine_service, kLargeSize) &&
+        user_group_count <= kMaxRoutineGroupCount) {
+        // Unlike `size`, the user's median does not grow while the query runs.
+        const auto usual_size = profile.routine_service < 2 * kLargeSize ? profile.routine_service / 2 : group.size;
+        ranks[kRoutineLane] = std::pow(Seconds(usual_size).count() * late_factor, kRoutineSizeExponent) / weighted_age;
     }
-}
-
-void RunQueue::UpdateGroup(Group& group) {
-    UnlinkGroup(group);
-    LinkGroup(group);
+    return ranks;
 }
 
 void RunQueue::UpdateAllGroups(TimePoint now) {
-    now_ = now;
-    if (now < next_update_time_) {
+    if (now < update_time_ + kUpdateInterval) {
         return;
     }
-    next_update_time_ = now + kUpdateInterval;
+    update_time_ = now;
     std::erase_if(idle_groups_,
                   [&](const auto& entry) { return now - entry.second.last_finish_time >= kIdleGroupTtl; });
     for (Group& group : std::views::values(active_groups_)) {
@@ -231,57 +260,76 @@ void RunQueue::AddService(Group& group, std::chrono::nanoseconds service) {
     UpdateGroup(group);
 }
 
-uint32_t RunQueue::ClassifyService(std::chrono::duration<double> service) const {
-    const uint32_t doubling_count = std::bit_width(static_cast<uint64_t>(service / options_.first_class_service));
-    if (doubling_count < kFirstLongClass) {
-        return doubling_count;
+double RunQueue::GetShare(LaneIndex lane) const {
+    switch (lane) {
+        case kMaintenanceLane:
+            return options_.maintenance_share;
+        case kUrgentLane:
+            return options_.urgent_share;
+        case kRoutineLane:
+            // The minimum repays the debt of an empty lane.
+            return std::clamp(static_cast<double>(lanes_[lane].groups.size()) /
+                                  static_cast<double>(std::max<size_t>(user_counts_.size(), 1)),
+                              options_.oldest_share, options_.max_routine_share);
+        default:
+            return options_.oldest_share;
     }
-    return std::min(kFirstLongClass + ((doubling_count - kFirstLongClass) / kDoublingsPerLongClass),
-                    kMaintenanceClass - 1);
 }
 
-uint32_t RunQueue::CountStartedTasks(uint32_t begin_class, uint32_t end_class) const {
-    uint32_t count = 0;
-    for (uint32_t index = begin_class; index < end_class; ++index) {
-        count += classes_[index].started_task_count;
-    }
-    return count;
-}
-
-uint32_t RunQueue::GetQuota(uint32_t size_class, uint32_t divisor) const {
+bool RunQueue::CanStartTask(const Group& group, uint32_t preceding_count) const {
     const uint32_t max_count = options_.max_started_task_count;
-    return size_class == 0 ? UINT32_MAX : std::max(options_.slot_count, max_count / kClassQuotaDivisor / divisor);
-}
-
-double RunQueue::GetShortClassWeight(uint32_t size_class) const {
-    const double middle_size = (1U << size_class) / std::numbers::sqrt2;
-    const double size_factor = std::min(1.0, kMaxFullWeightSizePerMean * mean_size_ / middle_size);
-    return std::min(classes_[size_class].group_count, kMaxWeightedGroupCount) * size_factor * size_factor;
-}
-
-RunQueue::Group* RunQueue::FindFirstGroup(uint32_t size_class, bool can_start_task) const {
-    const auto& [resumable_groups, startable_groups, group_count, started_task_count, credit] = classes_[size_class];
-    if (can_start_task && !startable_groups.empty() && started_task_count < GetQuota(size_class) &&
-        (resumable_groups.empty() || startable_groups.begin()->first < resumable_groups.begin()->first)) {
-        return startable_groups.begin()->second;
+    if (group.size < kTinySize || preceding_count < options_.slot_count) {
+        return true;
     }
-    return resumable_groups.empty() ? nullptr : resumable_groups.begin()->second;
+    if (group.started_task_count >= std::max(options_.slot_count, max_count / 6)) {
+        return false;
+    }
+    return IsLarge(group) ? preceding_count < max_count / 4 && started_task_count_ < max_count / 2
+                          : preceding_count < max_count / 2;
 }
 
-RunQueue::Group* RunQueue::SelectGroup(bool can_start_task) const {
-    // The long classes are checked first, so that the credit that short ones have saved cannot reduce their share.
-    for (uint32_t offset = 0; offset < kClassCount; ++offset) {
-        const uint32_t index = (kFirstLongClass + offset) % kClassCount;
-        if (Group* group = classes_[index].credit.count() > 0 ? FindFirstGroup(index, can_start_task) : nullptr) {
-            return group;
+RunQueue::Group* RunQueue::FindRunnableGroup(LaneIndex lane, bool can_start_task) const {
+    uint32_t preceding_count = 0;
+    bool follows_memory_wait = false;
+    Group* postponed_group = nullptr;
+    for (Group* group : std::views::values(lanes_[lane].groups)) {
+        if (!group->started_tasks.empty()) {
+            const bool precedes = postponed_group != nullptr && !IsLarge(*postponed_group) && IsLarge(*group);
+            return precedes ? postponed_group : group;
+        }
+        preceding_count += group->started_task_count;
+        follows_memory_wait |= group->memory_wait_count > 0;
+        if (postponed_group == nullptr && can_start_task && !group->unstarted_tasks.empty() &&
+            CanStartTask(*group, preceding_count)) {
+            if (!follows_memory_wait) {
+                return group;
+            }
+            postponed_group = group;
         }
     }
-    for (uint32_t index = 0; index < kClassCount; ++index) {
-        if (Group* group = FindFirstGroup(index, can_start_task)) {
-            return group;
+    return lane == kMainLane ? postponed_group : nullptr;
+}
+
+RunQueue::Selection RunQueue::SelectGroup(bool can_start_task) const {
+    Group* const main_group = FindRunnableGroup(kMainLane, can_start_task);
+    Selection selection{.group = main_group};
+    for (uint8_t index = 0; index < kMainLane; ++index) {
+        const auto lane = static_cast<LaneIndex>(index);
+        Group* const group = FindRunnableGroup(lane, can_start_task);
+        if (group == nullptr) {
+            continue;
+        }
+        if (lanes_[lane].credit.count() > 0 || main_group == nullptr) {
+            return {.group = group, .lane = lane, .is_guaranteed = true};
+        }
+        // Similar queries run in the lane's order. The lane runs into debt, which lets the next far smaller query run
+        // without interruption.
+        if (group->ranked_seconds <= 2 * main_group->ranked_seconds &&
+            (HasExpectation(*group) || !HasExpectation(*main_group))) {
+            selection = {.group = group, .lane = lane};
         }
     }
-    return nullptr;
+    return selection;
 }
 
 }  // namespace splitplan

@@ -21,8 +21,9 @@ TaskLimits::TaskLimits(const StageContext& stage, ScheduledTask& scheduled_task,
               [&scheduled_task] { scheduled_task.PromoteTask(); }),
       disk_(stage.worker, stage.outputs->GetUsage()),
       charged_cpu_time_(GetThreadCpuTime()) {
+    const proto::QueryPriority& priority = stage.request.priority();
     stage.outputs->GetUsage().expected_microseconds =
-        stage.request.priority().expected_service_microseconds() * stage.worker.config.worker().thread_count();
+        priority.expected_service_microseconds() * (priority.is_deferred() ? RunQueue::kDeferralFactor : 1);
     ResetThreadPageBytes();
 }
 
@@ -77,7 +78,7 @@ bool TaskLimits::TryReacquireMemory() {
 
 void TaskLimits::WaitForMemory() {
     ReportExpectedPageBytes(0);
-    scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stop_token_); });
+    scheduled_task_.RunMemoryWait([this] { memory_.WaitForMemory(stop_token_); });
 }
 
 void TaskLimits::ChargeCpuTime() {

@@ -76,7 +76,7 @@ public:
                      .yield_cpu = [this] { guard_->RunCheck(); },
                      .run_blocking = profiler.MeasureIo(std::bind_front(&TaskExecution::RunBlocking, this)),
                      .build_scheduler = {.yield_cpu = [this] { limits_.YieldCpuWhileBuilding(); },
-                                         .run_blocking = std::bind_front(&TaskExecution::RunBlocking, this),
+                                         .run_blocking = std::bind_front(&TaskExecution::RunMemoryWait, this),
                                          .promote_task = [this] { scheduled_task_.PromoteTask(); },
                                          .query_id = stage.request.query_id(),
                                          .time_slice = SchedulerOptions().time_slice},
@@ -85,8 +85,8 @@ public:
 
     void ExecuteTask() {
         while (true) {
-            limits_.CheckCancellation();
             try {
+                limits_.CheckCancellation();  // A task can be revoked again before it has restarted.
                 ProduceUnits();
                 return;
             } catch (const Error& error) {
@@ -298,6 +298,11 @@ private:
     void RunBlocking(const std::function<void()>& operation) {
         const ExecutionGuard::Suspension suspension(*guard_);
         scheduled_task_.RunBlocking(operation);
+    }
+
+    void RunMemoryWait(const std::function<void()>& operation) {
+        const ExecutionGuard::Suspension suspension(*guard_);
+        scheduled_task_.RunMemoryWait(operation);
     }
 
     const StageContext& stage_;

@@ -22,7 +22,7 @@ def run_long_query(connection):
 @pytest.mark.parametrize(
     "disabled_passes",
     [
-        pytest.param("", marks=pytest.mark.xfail(reason="cheap_query_of_expensive_shape", strict=False), id="history"),
+        pytest.param("", id="history"),
         pytest.param("hash_plan_shape", id="control"),
     ],
 )

@@ -10,15 +10,12 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-/// Runs in virtual time, with one slot and a quota of 4 started tasks per class and 2 per query.
+/// Runs in virtual time, with one slot and 12 started tasks: 6 for short queries, 3 for large ones and 2 per query.
 class RunQueueTest : public testing::Test {
 protected:
-    /// Adds one task. A new query starts after all earlier ones, unless `profile` has a start time.
+    /// Adds one task. Queries of equal age and size run in the order of these calls.
     RunQueue::Group& AddQuery(const std::string& name, QueryProfile profile = {}, const std::string& user = "") {
         ScheduledTask& task = tasks_.emplace_back();
-        if (profile.start_time == 0s) {
-            profile.start_time = 1h + std::chrono::microseconds(tasks_.size());
-        }
         RunQueue::Group& group = queue_.AddTask(user.empty() ? name : user, name, task, profile, now_);
         task_groups_[&task] = &group;
         return group;
@@ -38,6 +35,29 @@ protected:
         std::vector<std::string> names;
         for (std::string name = StartNextTask(); !name.empty(); name = StartNextTask()) {
             names.push_back(name);
+        }
+        return names;
+    }
+
+    /// Runs one slice of a task that does not end.
+    std::string RunNextSlice() {
+        ScheduledTask* task = queue_.PopTask(now_);
+        RunQueue::Group& group = *task_groups_[task];
+        if (group.started_task_count == 0) {
+            queue_.StartTask(group);
+        }
+        queue_.ChargeService(group, 2ms);
+        RunQueue::RequeueTask(group, *task);
+        return group.id->second;
+    }
+
+    /// Runs each task to its end, without charging it.
+    std::vector<std::string> FinishAllTasks() {
+        std::vector<std::string> names;
+        while (const ScheduledTask* task = queue_.PopTask(now_)) {
+            names.push_back(task_groups_[task]->id->second);
+            queue_.StartTask(*task_groups_[task]);
+            queue_.FinishTask(*task_groups_[task], now_);
         }
         return names;
     }
@@ -63,7 +83,7 @@ protected:
                 small_group = nullptr;
             } else {
                 shares[group.id->second] += std::chrono::duration<double>(duration) / kDuration;
-                queue_.RequeueTask(group, *task);
+                RunQueue::RequeueTask(group, *task);
             }
         }
         return shares;
@@ -71,7 +91,7 @@ protected:
 
     const SchedulerOptions options_{.max_started_task_count = 12};
     RunQueue queue_{options_};
-    RunQueue::TimePoint now_;
+    RunQueue::TimePoint now_{1h};
     std::deque<ScheduledTask> tasks_;
     std::map<const ScheduledTask*, RunQueue::Group*> task_groups_;
 };
@@ -79,25 +99,42 @@ protected:
 TEST_F(RunQueueTest, RunsTheShortestExpectedServiceFirst) {
     AddQuery("background", {.is_background = true});
     AddQuery("long", {.expected_service = 3s});
-    AddQuery("medium", {.expected_service = 300ms});
+    AddQuery("urgent", {.is_background = true, .is_urgent = true});
+    AddQuery("medium", {.expected_service = 400ms});
     AddQuery("slightly_late", {.expected_service = 150ms, .attained_service = 450ms});
     AddQuery("short", {.expected_service = 15ms});
     AddQuery("unknown");
-    EXPECT_THAT(StartAllTasks(), ElementsAre("unknown", "short", "slightly_late", "medium", "long", "background"));
+    EXPECT_THAT(FinishAllTasks(),
+                ElementsAre("unknown", "short", "slightly_late", "medium", "urgent", "long", "background"));
 }
 
-TEST_F(RunQueueTest, OrdersOneClassByStartTimeWhateverTheArrivalOrder) {
-    AddQuery("third", {.start_time = 3s, .expected_service = 700ms});
-    AddQuery("first", {.start_time = 1s, .expected_service = 5s});
-    AddQuery("second", {.start_time = 2s, .expected_service = 2s});
-    EXPECT_THAT(StartAllTasks(), ElementsAre("first", "second", "third"));
+TEST_F(RunQueueTest, OrdersSimilarQueriesByAgeWhateverTheArrivalOrder) {
+    AddQuery("third", {.age = 10s, .expected_service = 1s});
+    AddQuery("first", {.age = 100s, .expected_service = 1500ms});
+    AddQuery("second", {.age = 50s, .expected_service = 1200ms});
+    EXPECT_THAT(FinishAllTasks(), ElementsAre("first", "second", "third"));
+}
+
+TEST_F(RunQueueTest, QueryFarBeyondItsExpectationStillOvertakesADeferredBacklog) {
+    AddQuery("backlog", {.age = 200s, .expected_service = 500ms, .is_deferred = true});
+    AddQuery("overrunning", {.expected_service = 5ms, .attained_service = 300ms});
+    EXPECT_THAT(FinishAllTasks(), ElementsAre("overrunning", "backlog"));
+}
+
+TEST_F(RunQueueTest, DeferralLetsASlightlySmallerQueryOvertakeABacklog) {
+    AddQuery("deferred", {.age = 200s, .expected_service = 100ms, .is_deferred = true});
+    AddQuery("old", {.age = 200s, .expected_service = 100ms});
+    AddQuery("new", {.expected_service = 40ms});
+    EXPECT_THAT(FinishAllTasks(), ElementsAre("old", "new", "deferred"));
 }
 
 TEST_F(RunQueueTest, AttainedServiceOverridesTheExpectation) {
-    queue_.ChargeService(AddQuery("on_this_worker", {.expected_service = 1ms}), 500ms);
-    AddQuery("on_other_workers", {.expected_service = 1ms, .attained_service = 4s});
+    RunQueue::Group& group = AddQuery("on_this_worker", {.expected_service = 1ms});
+    group.charged_lane = RunQueue::kOldestShortLane;  // Leaves no credit for a share.
+    queue_.ChargeService(group, 400ms);
+    AddQuery("on_other_workers", {.expected_service = 1ms, .attained_service = 3s});
     AddQuery("medium", {.expected_service = 100ms});
-    EXPECT_THAT(StartAllTasks(), ElementsAre("medium", "on_this_worker", "on_other_workers"));
+    EXPECT_THAT(FinishAllTasks(), ElementsAre("medium", "on_this_worker", "on_other_workers"));
 }
 
 TEST_F(RunQueueTest, KeepsAttainedServiceBetweenStages) {
@@ -123,10 +160,10 @@ TEST_F(RunQueueTest, ChargesLoadsAndBlockedTime) {
 
 TEST_F(RunQueueTest, DefersAQueryThatCannotMeetItsDeadline) {
     AddQuery("late", {.expected_service = 1s, .timeout = 45s});
-    AddQuery("almost_finished", {.expected_service = 2s, .attained_service = 1900ms, .timeout = 45s});
+    AddQuery("almost_finished", {.expected_service = 1500ms, .attained_service = 1400ms, .timeout = 45s});
     now_ += 43s;
     AddQuery("new", {.expected_service = 1s, .timeout = 45s});
-    EXPECT_THAT(StartAllTasks(), ElementsAre("almost_finished", "new", "late"));
+    EXPECT_THAT(FinishAllTasks(), ElementsAre("almost_finished", "new", "late"));
 }
 
 TEST_F(RunQueueTest, BurstOfOneUserDoesNotDelayAnotherUser) {
@@ -166,40 +203,74 @@ class RunQueueShareTest : public RunQueueTest, public testing::WithParamInterfac
 
 INSTANTIATE_TEST_SUITE_P(Slices, RunQueueShareTest, testing::Values(100us, 2ms, 20ms));
 
-TEST_P(RunQueueShareTest, GivesTheOldestQueryOfEachClassItsShare) {
+TEST_P(RunQueueShareTest, GivesTheOldestQueryOfEachRangeOfSizesItsShare) {
     AddQuery("oldest_long", {.expected_service = 2s});
     AddQuery("next_long", {.expected_service = 1s});
     AddQuery("endless", {.attained_service = 1h});
     AddQuery("background", {.is_background = true});
     auto shares = MeasureShares(GetParam());
-    EXPECT_NEAR(shares["oldest_long"], options_.long_share / 2, 0.015);
+    EXPECT_NEAR(shares["oldest_long"], options_.oldest_share, 0.015);
     EXPECT_EQ(shares["next_long"], 0);
-    EXPECT_NEAR(shares["endless"], options_.long_share / 2, 0.015);
-    EXPECT_NEAR(shares["background"], options_.maintenance_share, 0.015);
+    EXPECT_NEAR(shares["endless"], 0.9 * options_.oldest_share, 0.015);
+    EXPECT_NEAR(shares["background"], 0.81 * options_.maintenance_share, 0.015);
 }
 
-TEST_F(RunQueueTest, ShareOfAShortClassFallsWithItsSizeRelativeToTheMean) {
-    MeasureShares(2ms);  // Lowers the mean size to that of the small queries.
-    AddQuery("medium", {.expected_service = 30ms});
-    AddQuery("large", {.expected_service = 60ms});
-    MeasureShares(2ms);  // Spends the credit that their classes have saved.
-    auto shares = MeasureShares(2ms);
-    EXPECT_GT(shares["large"], 0.01);
-    EXPECT_NEAR(shares["medium"] / shares["large"], 4, 0.5);
+TEST_F(RunQueueTest, GivesMaintenanceItsShareBesideOnlyLongQueries) {
+    AddQuery("long", {.expected_service = 2s});
+    AddQuery("background", {.is_background = true});
+    int slice_count = 0;
+    for (int index = 0; index < 1000; ++index) {
+        slice_count += RunNextSlice() == "background" ? 1 : 0;
+    }
+    EXPECT_NEAR(slice_count, 1000 * options_.maintenance_share, 5);
+}
+
+TEST_P(RunQueueShareTest, GivesAnUrgentBuildHalfOfTheTime) {
+    AddQuery("long", {.expected_service = 2s});
+    AddQuery("urgent", {.is_background = true, .is_urgent = true});
+    EXPECT_NEAR(MeasureShares(GetParam())["urgent"], 0.54, 0.02);
+}
+
+TEST_P(RunQueueShareTest, GivesRoutineQueriesTheFairShareOfTheirUsers) {
+    AddQuery("unusual", {.age = 10s, .expected_service = 300ms, .routine_service = 100ms});
+    AddQuery("routine", {.age = 5s, .expected_service = 300ms, .routine_service = 600ms});
+    AddQuery("next_routine", {.expected_service = 300ms, .routine_service = 600ms});
+    auto shares = MeasureShares(GetParam());
+    EXPECT_NEAR(shares["unusual"], options_.oldest_share, 0.015);
+    EXPECT_NEAR(shares["routine"], 0.9 * 2 / 4, 0.02);  // The stream of small queries is the fourth user.
+    EXPECT_EQ(shares["next_routine"], 0);
 }
 
 TEST_P(RunQueueShareTest, IdleTimeDoesNotCountTowardsAShare) {
     queue_.ChargeShares(AddQuery("long", {.expected_service = 2s}), 1h);
-    EXPECT_NEAR(MeasureShares(GetParam())["long"], options_.long_share, 0.015);
+    EXPECT_NEAR(MeasureShares(GetParam())["long"], options_.oldest_share, 0.02);
 }
 
-TEST_F(RunQueueTest, OccasionalShortQueryPrecedesTheShareOfALargerClass) {
-    AddQuery("waiting", {.expected_service = 300ms});
-    RunQueue::Group& running_group = AddQuery("running", {.expected_service = 100ms});
-    ASSERT_EQ(StartNextTask(), "running");
-    queue_.ChargeShares(running_group, 200ms);
-    AddQuery("short", {.expected_service = 15ms});
-    EXPECT_THAT(StartAllTasks(), ElementsAre("short", "waiting"));
+TEST_F(RunQueueTest, OccasionalShortQueryPrecedesTheShareOfLargerOnes) {
+    AddQuery("running", {.expected_service = 300ms, .routine_service = 600ms});
+    AddQuery("waiting", {.expected_service = 300ms, .routine_service = 600ms});
+    for (int index = 0; index < 140; ++index) {
+        ASSERT_EQ(RunNextSlice(), "running");
+    }
+    AddQuery("short", {.expected_service = 30ms});
+    int slice_count = 0;
+    for (int index = 0; index < 15; ++index) {
+        slice_count += RunNextSlice() == "short" ? 1 : 0;
+    }
+    EXPECT_GE(slice_count, 13);  // The oldest query keeps its share.
+}
+
+TEST_F(RunQueueTest, ResumesAStartedTaskBeforeStartingOneBehindAMemoryWait) {
+    RunQueue::Group& holder = AddQuery("holder", {.expected_service = 900ms});
+    ScheduledTask* holder_task = queue_.PopTask(now_);
+    queue_.StartTask(holder);
+    RunQueue::Group& waiter = AddQuery("waiter", {.expected_service = 20ms});
+    ASSERT_EQ(StartNextTask(), "waiter");
+    waiter.memory_wait_count = 1;
+    RunQueue::RequeueTask(holder, *holder_task);
+    AddQuery("unstarted", {.expected_service = 100ms});
+    EXPECT_EQ(queue_.PopTask(now_), holder_task);
+    EXPECT_EQ(StartNextTask(), "unstarted");
 }
 
 TEST_F(RunQueueTest, StartsAFewLongQueriesAtATime) {
@@ -208,8 +279,8 @@ TEST_F(RunQueueTest, StartsAFewLongQueriesAtATime) {
             AddQuery(name, {.expected_service = 2s});
         }
     }
-    EXPECT_THAT(StartAllTasks(), ElementsAre("first", "first", "second", "second"));
-    EXPECT_EQ(queue_.FindMinClassToEvict(), std::nullopt);
+    EXPECT_THAT(StartAllTasks(), ElementsAre("first", "first", "second"));
+    EXPECT_EQ(queue_.FindMinSizeToEvict(), std::nullopt);
     AddQuery("short");
     AddQuery("longer", {.expected_service = 20s});
     EXPECT_THAT(StartAllTasks(), ElementsAre("short", "longer"));
@@ -222,16 +293,16 @@ TEST_F(RunQueueTest, EvictsOnlyForAFarSmallerQueryThatCannotStart) {
     }
     EXPECT_EQ(StartAllTasks().size(), groups.size());
     AddQuery("medium", {.expected_service = 100ms});
-    EXPECT_EQ(queue_.FindMinClassToEvict(), std::nullopt);
+    EXPECT_EQ(queue_.FindMinSizeToEvict(), std::nullopt);
     for (RunQueue::Group* group : groups) {
         queue_.ChargeService(*group, 100ms);
     }
-    EXPECT_EQ(queue_.FindMinClassToEvict(), std::nullopt);
+    EXPECT_EQ(queue_.FindMinSizeToEvict(), std::nullopt);
     for (RunQueue::Group* group : groups) {
-        queue_.ChargeService(*group, 100ms);
+        queue_.ChargeService(*group, 500ms);
     }
     EXPECT_EQ(StartNextTask(), "");
-    EXPECT_EQ(queue_.FindMinClassToEvict(), groups[0]->size_class);
+    EXPECT_EQ(queue_.FindMinSizeToEvict(), 400ms);
 }
 
 TEST_F(RunQueueTest, FinishesEveryTaskOfRandomQueriesWithinTheStartedLimit) {
@@ -255,7 +326,7 @@ TEST_F(RunQueueTest, FinishesEveryTaskOfRandomQueriesWithinTheStartedLimit) {
         ASSERT_LE(remaining_slice_counts.size(), options_.max_started_task_count);
         queue_.ChargeService(group, 5ms);
         if (--remaining_slice_counts[task] > 0) {
-            queue_.RequeueTask(group, *task);
+            RunQueue::RequeueTask(group, *task);
         } else {
             remaining_slice_counts.erase(task);
             queue_.FinishTask(group, now_);

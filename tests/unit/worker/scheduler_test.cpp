@@ -79,11 +79,11 @@ TEST(CpuSchedulerTest, BuilderInheritsPriorityOfWaitingQuery) {
         }
         EXPECT_EQ(received_value, 7);
     };
-    CpuScheduler scheduler({.time_slice = 1ns, .long_share = 0});
+    CpuScheduler scheduler({.time_slice = 1ns, .oldest_share = 0});
     scheduler.SubmitTasks("alice", "background", {[&](ScheduledTask& task) { get_value(task, "background"); }}, {},
                           {.attained_service = 1h});
     build_started.wait();
-    scheduler.SubmitTasks("bob", "other", {saturate_worker}, {}, {.start_time = 1h});
+    scheduler.SubmitTasks("bob", "other", {saturate_worker}, {}, {.expected_service = 10s});
     scheduler.SubmitTasks("alice", "short", {await_value}, {});
 }
 
@@ -163,11 +163,12 @@ TEST(CpuSchedulerTest, UnchargedOperationDoesNotRaiseTheRank) {
         }
     };
     const auto check_ranks = [&](ScheduledTask& task) {
+        const uint64_t initial_rank = task.GetLoadPriority()->rank;
         task.RunUncharged(use_cpu_time);
-        EXPECT_EQ(task.GetLoadPriority()->rank, 0);
+        EXPECT_LE(task.GetLoadPriority()->rank, initial_rank);
         use_cpu_time();
         task.RunBlocking([] {});
-        EXPECT_GT(task.GetLoadPriority()->rank, 0);
+        EXPECT_GT(task.GetLoadPriority()->rank, initial_rank);
     };
     scheduler.SubmitTasks("alice", "0", {[&](ScheduledTask& task) {
                               check_ranks(task);
