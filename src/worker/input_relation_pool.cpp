@@ -14,6 +14,8 @@ constexpr std::chrono::milliseconds kMaxLendingTime{500};
 constexpr std::chrono::milliseconds kCancellationPollInterval{50};
 /// A relation below this fraction of the capacity never waits. The limit on started tasks bounds their total.
 constexpr uint64_t kSmallRelationDivisor = 128;
+/// Nor does one below this size, such as a list of 100,000 keys, unless that is over 1/32 of the capacity.
+constexpr uint64_t kSmallRelationBytes = 8 << 20;
 /// Estimates are pessimistic, so idle relations always keep this fraction of the capacity.
 constexpr uint64_t kMinIdleDivisor = 4;
 constexpr uint64_t kMinProbationaryBytes = 16 << 20;
@@ -37,7 +39,7 @@ InputRelationPool::Holder::~Holder() {
 
 std::vector<bool> InputRelationPool::Holder::WaitForMemory(InputRelationPool& pool, std::span<const Request> requests) {
     std::chrono::nanoseconds wait_time{0};  // Omits the time in the run queue.
-    auto selection = pool.TryAddUsers(requests, true, {});
+    auto selection = pool.TryAddUsers(requests, /*must_fit=*/!std::exchange(has_waited_, true), {});
     while (!selection) {
         scheduler_.yield_cpu();
         scheduler_.run_blocking([&] {
@@ -113,7 +115,7 @@ void InputRelationPool::PromoteNextHolder() {
 }
 
 bool InputRelationPool::IsLarge(uint64_t byte_count) const {
-    return byte_count > capacity_bytes_ / kSmallRelationDivisor;
+    return byte_count > std::clamp(kSmallRelationBytes, capacity_bytes_ / kSmallRelationDivisor, capacity_bytes_ / 32);
 }
 
 std::vector<bool> InputRelationPool::SelectRequests(std::span<const Request> requests, bool counts_other_tasks) const {

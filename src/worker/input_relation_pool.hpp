@@ -54,7 +54,8 @@ public:
 
         /// Returns the relations of `requests`, whose entries share a pool. Waits until the memory for all of them is
         /// free and holds none meanwhile, so no deadlock can occur. A relation is nullptr if it exceeds the capacity
-        /// that the preceding ones leave, or if the wait times out.
+        /// that the preceding ones leave, or if the wait times out. Only the first call waits: a task that runs again
+        /// can hold operator memory, for which the holders of other relations can be waiting.
         std::vector<std::shared_ptr<const InputRelation>> AcquireRelations(std::span<const Request> requests);
 
     private:
@@ -62,6 +63,7 @@ public:
         std::vector<bool> WaitForMemory(InputRelationPool& pool, std::span<const Request> requests);
 
         const BuildScheduler& scheduler_;
+        bool has_waited_ = false;
         InputRelationPool* pool_ = nullptr;  ///< Set while `scheduler_` is in its `large_holders_`.
     };
 

@@ -14,15 +14,15 @@
 
 namespace splitplan {
 
-/// Divides a capacity into a shared pool and a few grants, each as large as a task's memory limit. Tasks grow in the
-/// pool. One that outgrows it pauses until it holds a grant, and spills beyond that. A grant's holder never waits for
-/// memory, so some task always makes progress.
+/// Gives memory to tasks as they grow, in rank order: the holders of grants, then short queries, then the others.
 ///
-/// A query is short unless it has used, or is expected to use, one quantum of CPU time per thread. Its tasks can use
-/// the whole pool, and revoke the pool memory of long queries and of far longer paused ones. One that still cannot
-/// continue while long queries hold the grants is confined: it starts again with a limit that fits in the pool. Any
-/// task revokes the grant of a far longer query after waiting for half a quantum. A revoked task starts again, so a
-/// budget bounds the work that short queries lose in this way. See journal/isolation.md. Thread-safe.
+/// A query is short unless it has used or is expected to use one quantum of CPU time per thread. A task
+/// of a long query needs one of a few grants to grow large. The grants cover two thirds of the capacity, so the rest is
+/// a reserve for short queries, which also use whatever the holders do not.
+///
+/// A task that does not fit waits, and revokes the memory of lower-ranked tasks, which start again. So the first task
+/// in rank order always makes progress. A short query's task that does not fit beside the grants is confined: it starts
+/// again and spills within the reserve. See journal/memory-in-rank-order.md. Thread-safe.
 class OperatorMemory {
     using Clock = std::chrono::steady_clock;
 
@@ -32,7 +32,7 @@ public:
     /// The memory of one task. Not thread-safe.
     class Reservation {
     public:
-        /// Without `query`, the reservation neither revokes nor is revoked. `on_revoked` must not block.
+        /// Without `query`, the reservation is never revoked. `on_revoked` must not block.
         explicit Reservation(OperatorMemory& memory, const QueryUsage* query = nullptr,
                              std::function<void()> on_revoked = {})
             : memory_(memory), query_(query), on_revoked_(std::move(on_revoked)) {}
@@ -55,7 +55,7 @@ public:
         void ReleaseRevokedMemory();
         /// Returns the size at which the task's operators must spill.
         [[nodiscard]] uint64_t GetSpillLimitBytes() const;
-        /// For a task that has exceeded that size. Returns true if it was confined, and now can wait for a grant.
+        /// For a task that has exceeded that size. Returns true if it was confined, and now can use a grant.
         bool TryEndConfinement();
 
     private:
@@ -64,30 +64,39 @@ public:
         // These require the mutex.
         bool TryAdmit();
         void ReleaseMemory();
-        void RevokePoolMemory();
+        /// Returns the memory that all tasks hold, plus what this one and the waiting ones that precede it require.
+        [[nodiscard]] uint64_t CountClaimedBytes() const;
+        /// Revokes the lowest-ranked tasks, if that makes this one fit.
+        void RevokeBytes(Clock::time_point now);
+        /// A holder that can be slow to finish is worth it once this task has waited as long as the holder has run.
+        [[nodiscard]] bool IsWorthRevoking(const Reservation& holder, Clock::time_point now) const;
         void RevokeGrant(Clock::time_point now);
         void Revoke();
-        [[nodiscard]] bool IsRevocable(Clock::time_point now) const;
-        [[nodiscard]] bool ShouldConfine() const;
+        /// Returns true if it cannot have `required_bytes_` before it gets a grant.
+        [[nodiscard]] bool LacksGrant() const;
+        [[nodiscard]] bool CompetesForGrant() const;
+        [[nodiscard]] bool ShouldConfine(Clock::time_point now) const;
+        [[nodiscard]] bool IsWaiting() const { return wait_start_time_ && !is_revoked_; }
         [[nodiscard]] bool IsShort() const;
         [[nodiscard]] bool IsFarShorterThan(const Reservation& other) const;
-        [[nodiscard]] bool IsPaused() const;
-        [[nodiscard]] uint64_t GetUsablePoolBytes() const;
-        [[nodiscard]] bool CanUsePool() const;
-        [[nodiscard]] uint64_t GetCpuMicroseconds() const;
+        [[nodiscard]] bool Precedes(const Reservation& other) const;
+        /// Returns the CPU time per thread that the query has used or is expected to use.
+        [[nodiscard]] std::chrono::microseconds GetQueryService() const;
         [[nodiscard]] bool IsNextForGrant() const;
 
         OperatorMemory& memory_;
         const QueryUsage* query_;
         std::function<void()> on_revoked_;
-        uint64_t required_bytes_ = 0;
-        uint64_t pool_bytes_ = 0;
-        std::optional<Clock::time_point> grant_time_;  ///< Set while it holds a grant.
+        uint64_t required_bytes_ = 0;  ///< At most `grant_bytes_`.
+        uint64_t held_bytes_ = 0;
+        std::optional<Clock::time_point> arrival_time_;  ///< Set once it is in `large_reservations_`.
+        std::optional<Clock::time_point> grant_time_;    ///< Set while it holds a grant.
         std::optional<Clock::time_point> wait_start_time_;
         uint32_t revocation_count_ = 0;
+        uint32_t grant_revocation_count_ = 0;
         const QueryUsage* last_revoker_ = nullptr;  ///< Only compared.
-        bool is_listed_ = false;
         bool is_confined_ = false;
+        bool was_confined_ = false;
         std::atomic<int64_t> cpu_microseconds_ = 0;
         std::atomic<bool> is_revoked_ = false;
     };
@@ -98,15 +107,12 @@ public:
     [[nodiscard]] bool HasWaitingTasks();
 
 private:
-    uint64_t pool_capacity_bytes_;
+    uint64_t capacity_bytes_;
+    uint64_t reserve_bytes_;
     uint64_t free_grant_count_;
     uint64_t grant_bytes_;
     std::chrono::microseconds quantum_;
-    uint64_t max_short_cpu_microseconds_;
     uint32_t thread_count_;
-    uint64_t pool_used_bytes_ = 0;
-    /// A leaky bucket of the work that short queries have lost: the time at which it is empty.
-    Clock::time_point lost_work_end_time_;
     std::list<Reservation*> large_reservations_;  ///< Those that have required more than a small task does.
     std::mutex mutex_;
     std::condition_variable_any memory_released_;

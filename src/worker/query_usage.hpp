@@ -9,7 +9,7 @@ namespace splitplan {
 /// Summed over the query's tasks. Thread-safe.
 struct QueryUsage {
     std::atomic<uint64_t> cpu_microseconds = 0;
-    std::atomic<uint64_t> expected_microseconds = 0;  ///< The worker's part of the query's expected service.
+    std::atomic<uint64_t> expected_microseconds = 0;  ///< The query's expected service, per thread.
     std::atomic<uint64_t> disk_bytes = 0;             ///< Operator spill files and task outputs.
 };
 

@@ -86,6 +86,15 @@ TEST_F(InputRelationPoolTest, TaskDoesNotWaitForItsOwnMemory) {
     EXPECT_EQ(relations[2], relations[0]);
 }
 
+TEST_F(InputRelationPoolTest, TaskThatRunsAgainDoesNotWait) {
+    const BuildScheduler failing_scheduler{.run_blocking = [](const auto&) { throw std::runtime_error("blocked"); }};
+    InputRelationPool::Holder holder(failing_scheduler);
+    const std::array requests = {MakeRequest(first, kCapacityBytes)};
+    EXPECT_NE(holder.AcquireRelations(requests)[0], nullptr);
+    const auto held_relation = AcquireRelation(second, kCapacityBytes);
+    EXPECT_EQ(holder.AcquireRelations(requests)[0], nullptr);
+}
+
 TEST_F(InputRelationPoolTest, WaitingTaskHoldsNoMemory) {
     InputRelationPool::Entry held_entry(pool);
     InputRelationPool::Entry other_entry(pool);

@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 using Reservation = OperatorMemory::Reservation;
 
-/// A pool of 200 MiB and one grant of 400 MiB.
+/// A reserve of 200 MiB and one grant of 400 MiB.
 constexpr uint64_t kCapacityBytes = 600 << 20;
 constexpr uint64_t kLongCpuMicroseconds = 1ULL << 40;
 
@@ -34,25 +34,27 @@ TEST(OperatorMemoryTest, PausesOnlyLargeTasksWhileTheGrantIsHeld) {
     EXPECT_TRUE(large.UpdateUsage(300 << 20));
 }
 
-TEST(OperatorMemoryTest, ShortQueryRevokesThePoolMemoryOfALongOne) {
+TEST(OperatorMemoryTest, ShortQueryRevokesTheMemoryOfALongOne) {
     OperatorMemory memory(kCapacityBytes, 1, 1h);
     const QueryUsage long_query{.cpu_microseconds = kLongCpuMicroseconds};
     const QueryUsage short_query;
     Reservation grant_holder(memory, &long_query);
-    Reservation pool_holder(memory, &long_query);
+    Reservation ungranted_holder(memory, &long_query);
     Reservation task(memory, &short_query);
-    ASSERT_TRUE(grant_holder.UpdateUsage(300 << 20));
-    ASSERT_TRUE(pool_holder.UpdateUsage(50 << 20));
-    EXPECT_TRUE(task.UpdateUsage(140 << 20));
-    EXPECT_FALSE(task.UpdateUsage(180 << 20));
+    Reservation other_task(memory, &short_query);
+    ASSERT_TRUE(grant_holder.UpdateUsage(400 << 20));
+    ASSERT_TRUE(ungranted_holder.UpdateUsage(50 << 20));
+    ASSERT_TRUE(other_task.UpdateUsage(40 << 20));
+    EXPECT_TRUE(task.UpdateUsage(100 << 20));
+    EXPECT_FALSE(task.UpdateUsage(140 << 20));
     auto wait = StartWaiting(task);
-    EXPECT_TRUE(WaitUntil([&] { return pool_holder.IsRevoked(); }, 60s));
-    pool_holder.ReleaseRevokedMemory();
+    EXPECT_TRUE(WaitUntil([&] { return ungranted_holder.IsRevoked(); }, 60s));
+    ungranted_holder.ReleaseRevokedMemory();
     wait.get();
-    EXPECT_FALSE(task.IsRevoked() || grant_holder.IsRevoked());
+    EXPECT_FALSE(task.IsRevoked() || other_task.IsRevoked() || grant_holder.IsRevoked());
 }
 
-TEST(OperatorMemoryTest, ShortQueryThatOutgrowsThePoolSpillsInsteadOfWaiting) {
+TEST(OperatorMemoryTest, ShortQueryThatOutgrowsTheReserveSpillsInsteadOfWaiting) {
     OperatorMemory memory(kCapacityBytes, 1, 1h);
     const QueryUsage long_query{.cpu_microseconds = kLongCpuMicroseconds};
     const QueryUsage short_query;
@@ -68,6 +70,46 @@ TEST(OperatorMemoryTest, ShortQueryThatOutgrowsThePoolSpillsInsteadOfWaiting) {
     EXPECT_TRUE(task.UpdateUsage(task.GetSpillLimitBytes()));
     EXPECT_TRUE(task.TryEndConfinement());
     EXPECT_EQ(task.GetSpillLimitBytes(), memory.GetTaskLimitBytes());
+}
+
+TEST(OperatorMemoryTest, ShortQueriesUseWhatTheHolderOfAGrantDoesNot) {
+    OperatorMemory memory(kCapacityBytes, 1, 1h);
+    const QueryUsage long_query{.cpu_microseconds = kLongCpuMicroseconds};
+    const QueryUsage short_query;
+    Reservation grant_holder(memory, &long_query);
+    ASSERT_TRUE(grant_holder.UpdateUsage(100 << 20));
+    std::list<Reservation> tasks;
+    for (int index = 0; index < 5; ++index) {
+        EXPECT_TRUE(tasks.emplace_back(memory, &short_query).UpdateUsage(100 << 20));
+    }
+    ASSERT_FALSE(grant_holder.UpdateUsage(200 << 20));
+    auto wait = StartWaiting(grant_holder);
+    tasks.pop_back();
+    wait.get();
+    EXPECT_FALSE(tasks.back().UpdateUsage(110 << 20));
+}
+
+TEST(OperatorMemoryTest, FirstOfTheWaitingTasksRevokesTheLast) {
+    OperatorMemory memory(kCapacityBytes, 1, 1h);
+    const QueryUsage query;
+    std::list<Reservation> tasks;
+    for (int index = 0; index < 6; ++index) {
+        ASSERT_TRUE(tasks.emplace_back(memory, &query).UpdateUsage(100 << 20));
+        tasks.back().AddCpuTime(1h);  // Makes it too costly to revoke while another task can run.
+        std::this_thread::sleep_for(1us);
+    }
+    std::stop_source stop_source;
+    std::vector<std::future<void>> waits;
+    for (Reservation& task : tasks) {
+        ASSERT_FALSE(task.UpdateUsage(120 << 20));
+        waits.push_back(std::async(std::launch::async, [&] { task.WaitForMemory(stop_source.get_token()); }));
+    }
+    waits.back().get();
+    EXPECT_TRUE(tasks.back().IsRevoked());
+    tasks.back().ReleaseRevokedMemory();
+    waits.front().get();
+    EXPECT_FALSE(tasks.front().IsRevoked());
+    stop_source.request_stop();
 }
 
 TEST(OperatorMemoryTest, GrantIsRevokedOnlyForAFarShorterQuery) {
