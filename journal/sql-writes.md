@@ -30,6 +30,9 @@ Reads need no new code, because the layer is a snapshot, and collection already 
 One check covers compaction, phantoms, and concurrent deletions and updates, and its cost follows what was committed meanwhile.
 The checksum is a sum of DuckDB's 64-bit `hash`, which does not tell -0.0 from 0.0.
 
+The checksum first covered only the columns that a statement reads. That lost an update: of two transactions that each select a balance and then set it to a constant,
+both committed. In a `BEGIN` block it now covers the whole row.
+
 The first design took the scan's ranges from the plan as it was. But the planner narrows ranges with the table's own statistics, so a merge of a key above
 the table's maximum would not have seen a concurrent merge of that key. The scan of row ids therefore has no column bounds.
 

@@ -21,7 +21,12 @@ bool IsOutcomeUnknown(const Error& error) {
 
 ClientLease::ClientLease(ClusterConnection& connection, proto::WriteLease lease)
     : connection_(connection), lease_(std::move(lease)), renewal_("lease renewal", GetRenewalInterval(lease_), [this] {
-          CallCoordinator(connection_, &WriteStub::RenewWrite, lease_, GetRenewalInterval(lease_));
+          try {
+              CallCoordinator(connection_, &WriteStub::RenewWrite, lease_, GetRenewalInterval(lease_));
+          } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+              // A commit ends the lease, and any call that needs an expired one reports that. The host program of the
+              // extension has no log.
+          }
       }) {}
 
 ClientLease::ClientLease(ClusterConnection& connection)

@@ -22,7 +22,7 @@ enum class RowAction : int8_t {
     kKeep,    ///< The row matched, and stays.
 };
 
-/// The indexes within ListRowChangeTypes. The checksum covers the values of the table's row that the statement reads.
+/// The indexes within ListRowChangeTypes. The checksum is of the values of the table's row.
 enum RowChangeColumn : uint8_t { kRowIdIndex, kRowChecksumIndex, kRowActionIndex, kRowChangeColumnCount };
 
 inline duckdb::vector<duckdb::LogicalType> ListRowChangeTypes() {

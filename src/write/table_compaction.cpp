@@ -8,6 +8,7 @@
 
 #include "storage/retention_check.hpp"
 #include "storage/segment_tree.hpp"
+#include "write/sql/table_queues.hpp"
 
 namespace splitplan {
 namespace {
@@ -263,6 +264,9 @@ bool TableCompactor::RunBackgroundBatch(const RewriteClient& rewrites, const pro
         lock.lock();
         tables_[table_id].compacted_versions[merge_class] =
             excluded_ids.empty() && uncovered_ids.empty() ? version : "";
+        return false;
+    }
+    if (CommitQueue(committer_.GetDatabase().GetCatalog(), MakeMergeBarrierPrefix(table_id)).IsContended()) {
         return false;
     }
     BatchResult batch = RunBatch(rewrites, *layout, std::move(plans), /*is_background=*/true);

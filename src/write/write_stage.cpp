@@ -12,9 +12,11 @@ namespace {
 constexpr uint64_t kMaxDeletedRangesPerWrite = 50'000'000;
 
 uint64_t ChooseSegmentRowCount(const QueryResources& resources, const proto::Stage& producer) {
+    // A task stores about one and a half segments, and each thread should get two tasks.
+    constexpr uint64_t kSegmentsPerThread = 3;
     const SegmentLimits limits;
     const uint64_t thread_count = std::max<uint64_t>(CountThreads(*resources.worker_pool.ListRegisteredWorkers()), 1);
-    return std::clamp(producer.estimated_row_count() / thread_count, limits.row_group_row_count,
+    return std::clamp(producer.estimated_row_count() / (kSegmentsPerThread * thread_count), limits.row_group_row_count,
                       limits.segment_row_count);
 }
 
@@ -45,7 +47,7 @@ public:
 
     [[nodiscard]] WriteOutput TakeOutput(proto::QuerySummary summary) {
         for (auto& [segment_id, parts] : matches_) {
-            output_.matches.push_back(CombineMatches(std::move(parts)));
+            output_.matches.push_back(CombineMatches(parts));
         }
         output_.summary = std::move(summary);
         return std::move(output_);
@@ -74,7 +76,7 @@ public:
     }
 
 private:
-    static proto::SegmentMatch CombineMatches(std::vector<proto::SegmentMatch> parts) {
+    static proto::SegmentMatch CombineMatches(const std::vector<proto::SegmentMatch>& parts) {
         proto::SegmentMatch total;
         std::vector<DeletedRange> ranges;
         for (const proto::SegmentMatch& part : parts) {

@@ -26,6 +26,7 @@ BATCH_NUMBERS_PER_WRITER = 1_000_000
 RETAINED_BATCH_COUNT = 30
 FETCH_ROW_COUNT = 10_000
 TOKEN_PROPAGATION_SECONDS = 2
+POLLER_COUNT = 1
 POLLING_SESSION_COUNT = 3
 MAX_POLL_COUNT = 100
 RECORDED_STATISTICS = (
@@ -46,6 +47,7 @@ class RecordingOptions:
     seed: int = 0
     writer_count: int = 2
     reader_count: int = 4
+    sql_writer_count: int = 0
     should_count_socket_bytes: bool = True
 
 
@@ -139,6 +141,38 @@ class Writer(Client):
         if batch.replace_where:
             arguments += ["--replace-where", batch.replace_where]
         self.run_command_with_retries("write", arguments, **asdict(batch))
+
+
+class SqlWriter(Writer):
+    """Writes each batch with INSERT, and replaces rows in a transaction with DELETE."""
+
+    def __init__(self, options: RecordingOptions, index: int) -> None:
+        super().__init__(options, options.writer_count + POLLER_COUNT + index)
+
+    def _load_batch(self, batch: workload.Batch, *options: str) -> None:
+        path = self._paths[batch]
+        while True:
+            with (
+                self._session.connection.cursor() as connection,
+                record_operation(self.options.history_path, "write", self.name, **asdict(batch)) as operation,
+            ):
+                try:
+                    connection.execute("SET splitplan_batch_id = ?", [path.stem])
+                    if batch.replace_where:
+                        connection.execute(f"BEGIN; DELETE FROM wh.{batch.table_name} WHERE {batch.replace_where}")
+                    insertion = f"INSERT INTO wh.{batch.table_name} FROM {quote_literal(path)}"
+                    ((row_count,),) = connection.execute(insertion).fetchall()
+                    if batch.replace_where:
+                        connection.execute("COMMIT")
+                    operation.response = {
+                        "snapshot_id": get_last_query(connection)["snapshot_id"],
+                        "row_count": row_count,
+                    }
+                except duckdb.Error as error:
+                    operation.error, operation.is_retryable = str(error), is_retryable(error)
+            if not operation.is_retryable:
+                return
+            time.sleep(RETRY_INTERVAL_SECONDS)
 
 
 class Poller(Writer):

@@ -16,7 +16,17 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from fault.checker import OPERATION_TIMEOUT_SECONDS, print_report
-from fault.clients import Maintainer, Poller, Reader, RecordingOptions, TemporaryUser, ViewMaintainer, Writer
+from fault.clients import (
+    POLLER_COUNT,
+    Maintainer,
+    Poller,
+    Reader,
+    RecordingOptions,
+    SqlWriter,
+    TemporaryUser,
+    ViewMaintainer,
+    Writer,
+)
 from fault.history import record_operation
 
 MAINTAINER_COUNT = 2
@@ -67,7 +77,8 @@ def record_history(options: RecordingOptions) -> Iterator[None]:
         run_clients(options, Maintainer, MAINTAINER_COUNT),
         run_clients(options, ViewMaintainer, 1),
         run_clients(options, TemporaryUser, 1),
-        run_clients(options, Poller, 1),
+        run_clients(options, Poller, POLLER_COUNT),
+        run_clients(options, SqlWriter, options.sql_writer_count),
         run_clients(options, Writer, options.writer_count),
     ):
         yield
@@ -79,6 +90,7 @@ def main() -> int:
     parser.add_argument("--duration", type=float, default=60, help="in seconds; SIGTERM ends the recording earlier")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--writer-count", type=int, default=2)
+    parser.add_argument("--sql-writer-count", type=int, default=0)
     parser.add_argument("--reader-count", type=int, default=4)
     parser.add_argument(
         "--count-socket-bytes",

@@ -151,6 +151,7 @@ def choose_configuration(uses_relays: bool, uses_default_settings: bool) -> tupl
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="receives history.jsonl and logs/")
+    parser.add_argument("--sql-writer-count", type=int, default=0)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--fault-count", type=int, default=len(FAULT_TYPES))
     parser.add_argument("--max-round-size", type=int, default=3, help="the limit on concurrent faults")
@@ -167,7 +168,12 @@ def main() -> int:
 
     worker_count, settings = choose_configuration(arguments.relays, arguments.default_settings)
     hosts = start_testbed(arguments.output_directory.resolve() / "logs", worker_count, settings)
-    options = RecordingOptions(arguments.output_directory / "history.jsonl", "fault", arguments.seed)
+    options = RecordingOptions(
+        arguments.output_directory / "history.jsonl",
+        "fault",
+        arguments.seed,
+        sql_writer_count=arguments.sql_writer_count,
+    )
     lease_ttl_seconds = settings.get("catalog", {}).get("lease_ttl_seconds", DEFAULT_LEASE_TTL_SECONDS)
     with record_history(options), ThreadPoolExecutor(arguments.max_round_size) as executor:
         wait_for_progress(options.history_path)

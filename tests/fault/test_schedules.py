@@ -23,6 +23,11 @@ def test_mixed_faults_violate_no_promise(tmp_path):
     assert summary["compacted_table_count"] == 4
 
 
+def test_sql_writes_violate_no_promise_if_a_coordinator_crashes_in_a_commit(tmp_path):
+    arguments = ("--filter", "crash_at_point coordinator commit", "--fault-count", 4, "--sql-writer-count", 2)
+    assert run_module("fault.runner", tmp_path, *arguments)["faults"] == {"crash_at_point": 4}
+
+
 def test_corrections_and_backups_survive_catalog_and_object_store_faults(tmp_path):
     arguments = ("--roles", "catalog", "object_store", "--duration", 10, "--restore-count", 1)
     outcomes = run_module("fault.corrections", tmp_path, *arguments)["outcomes"]

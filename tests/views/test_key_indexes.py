@@ -101,6 +101,13 @@ def test_lookup_reads_only_the_segments_with_its_keys(parcels, clauses, column_n
     assert parcels.summary["segments_scanned"] <= max(row_count, 2) + 1
 
 
+def test_deletion_reads_only_the_segments_with_its_keys(cluster):
+    parcels = Parcels(cluster)
+    parcels.execute_on_both(f"DELETE FROM wh.{parcels.name} WHERE code = {format_code(10)}")
+    assert get_last_query(parcels.client)["segments_scanned"] <= 3
+    parcels.look_up("WHERE id % 50000 BETWEEN 9 AND 11", row_count=4)
+
+
 def test_lookup_reads_only_the_row_groups_with_its_keys(parcels):
     # Without these, a worker tests every row of the row groups that it is given.
     names = "encoded_filters, zone_maps, secondary_indexes"

@@ -23,6 +23,8 @@ pytestmark = pytest.mark.shares_cluster
         "MAP {1: 'x'} AS map",
         "SELECT i.id, v.tag FROM wh.items i JOIN (VALUES (1, 'a'), (2, 'b'), (2, NULL)) v(id, tag) USING (id)",
         "SELECT id FROM wh.items UNION ALL SELECT range FROM range(5)",
+        "SELECT id + 1 AS n FROM (FROM wh.items UNION ALL (FROM wh.items LIMIT 0) UNION ALL BY NAME SELECT 7 AS id)",
+        " UNION ALL ".join(f"SELECT label, {index} AS n FROM wh.items WHERE id = {index}" for index in range(34)),
         "WITH few AS MATERIALIZED (FROM wh.items WHERE id < 9) SELECT a.id, b.label FROM few a JOIN few b USING "
         "(category)",
         "WITH keys AS MATERIALIZED (FROM range(9)) SELECT id FROM wh.items, keys a, keys b WHERE id = a.range + "
@@ -123,6 +125,8 @@ def test_conditions_of_create_and_drop(mirror):
         ("CREATE OR REPLACE TABLE wh.items AS SELECT label::INTEGER FROM wh.items", "QUERY_FAILED"),
         ("INSERT INTO wh.items (category) SELECT id * 1_000_000_000 FROM wh.items", "QUERY_FAILED"),
         ("INSERT INTO wh.items (id) VALUES (1) RETURNING id", "UNSUPPORTED"),
+        ("CREATE TABLE t AS SELECT 1; COPY FROM DATABASE memory TO wh", "UNSUPPORTED"),
+        ("SET search_path = 'memory,wh'; DROP TABLE IF EXISTS items", "UNSUPPORTED"),
         ("INSERT OR REPLACE INTO wh.items (id) VALUES (1)", "Binder Error"),
         (
             "SET splitplan_max_input_bytes = 1000; INSERT INTO wh.items (id) SELECT hash(range) >> 1 FROM range(9000)",
@@ -159,6 +163,18 @@ def test_rows_are_stored_in_the_layout_of_their_table(small_cluster, mirror):
     mirror.run_statements("INSERT INTO wh.sorted FROM wh.sorted")
     small_cluster.run_command("compact", "sorted")  # A merge fails on a run that is not sorted.
     mirror.run_statements("SELECT *, signbit(value) FROM wh.sorted")
+
+
+def test_cluster_key_is_sorted_by_bytes_under_any_collation(small_cluster, mirror):
+    mirror.run_statements(
+        "SET default_collation = 'nocase'",
+        "ALTER TABLE wh.items SET SORTED BY (label)",
+        "INSERT INTO wh.items (label) SELECT if(id % 2 = 0, upper(label), label) FROM wh.items",
+        "UPDATE wh.items SET id = 0 WHERE label = 'Item 4'",
+        "RESET default_collation",
+    )
+    small_cluster.run_command("compact", "items")
+    mirror.compare_tables("items")
 
 
 def test_partition_values_are_computed_in_utc(small_cluster, mirror):

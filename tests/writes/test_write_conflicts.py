@@ -30,7 +30,6 @@ def run_concurrently(mirror, other_client, statement, concurrent_statement):
         ("DELETE FROM wh.items WHERE id = 1", INSERT.format(2)),
         ("DELETE FROM wh.items WHERE id = 1", "DELETE FROM wh.items WHERE id = 2"),
         ("DELETE FROM wh.items WHERE id = 1", "DELETE FROM wh.items WHERE id > 9"),
-        ("DELETE FROM wh.items WHERE id = 1", "UPDATE wh.items SET label = 'changed' WHERE id < 3"),
         ("UPDATE wh.items SET price = 0 WHERE id IN (FROM range(3))", "UPDATE wh.items SET price = 1 WHERE id = 50"),
         (UPSERT.format(200), UPSERT.format(201)),
         (UPSERT.format(1), UPSERT.format(2)),
@@ -49,6 +48,8 @@ def test_independent_commit_is_no_conflict(mirror, other_client, statement, conc
     [
         ("DELETE FROM wh.items WHERE id = 1", "DELETE FROM wh.items WHERE id < 3"),
         ("DELETE FROM wh.items WHERE id = 200", INSERT.format(200)),
+        ("DELETE FROM wh.items WHERE id = 1", "UPDATE wh.items SET label = 'changed' WHERE id < 3"),
+        ("UPDATE wh.items SET price = 5 WHERE id = 1", "UPDATE wh.items SET price = 6 WHERE id = 1"),
         ("UPDATE wh.items SET price = price + 1 WHERE id = 1", "UPDATE wh.items SET label = 'kept' WHERE id = 1"),
         ("UPDATE wh.items SET price = 0 WHERE id = 1", "ALTER TABLE wh.items ADD COLUMN note VARCHAR"),
         (UPSERT.format(200), UPSERT.format(200)),
@@ -70,6 +71,13 @@ def test_dependent_commit_is_a_conflict(mirror, other_client, statement, concurr
     with pytest.raises(duckdb.Error, match=r"COMMIT_CONFLICT \(retryable\)"):
         run_concurrently(mirror, other_client, statement, concurrent_statement)
     mirror.compare_tables("items")
+
+
+def test_statement_that_was_prepared_before_the_transaction_has_exact_conflicts(mirror, other_client):
+    mirror.run_statements("PREPARE reset AS UPDATE wh.items SET price = 5 WHERE id = 1")
+    run_concurrently(mirror, other_client, "EXECUTE reset", "UPDATE wh.items SET price = 6 WHERE id = 2")
+    with pytest.raises(duckdb.Error, match="COMMIT_CONFLICT"):
+        run_concurrently(mirror, other_client, "EXECUTE reset", "UPDATE wh.items SET price = 6 WHERE id = 1")
 
 
 def test_merges_of_one_key_into_an_empty_table_conflict(mirror, other_client):

@@ -226,7 +226,9 @@ duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& conte
         uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*plan), *columns, sort_column,
                                                               cache_slots[uploads.size()]));
     }
-    StatementSchemas schemas{.has_unscanned_tables = has_unscanned_tables, .has_write = IsWrite()};
+    StatementSchemas schemas{.has_unscanned_tables = has_unscanned_tables,
+                             .has_write = IsWrite(),
+                             .is_in_block = !context.transaction.IsAutoCommit()};
     for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
         schemas.by_catalog_name[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).GetBoundSchemas();
     }

@@ -44,6 +44,7 @@ struct StatementSchemas {
     duckdb::case_insensitive_map_t<SchemaChecksums> by_catalog_name;
     bool has_unscanned_tables = false;
     bool has_write = false;
+    bool is_in_block = false;  ///< It was bound in a BEGIN block.
 };
 
 /// Returns nullptr unless `node` is the download of a LogicalBridge.

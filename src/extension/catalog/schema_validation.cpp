@@ -173,6 +173,9 @@ bool HasUncheckedSchemas(duckdb::ClientContext& context, duckdb::PreparedStateme
     }
     const duckdb::PhysicalOperator& plan = statement.physical_plan->Root();
     const StatementSchemas* schemas = FindStatementSchemas(plan);
+    if (schemas != nullptr && schemas->has_write && !schemas->is_in_block && !context.transaction.IsAutoCommit()) {
+        return true;  // See WriteStatement.checks_all_columns.
+    }
     const auto is_unchecked = [&](const auto& database) {
         auto* catalog = dynamic_cast<RemoteCatalog*>(duckdb::Catalog::GetCatalogEntry(context, database.first).get());
         if (catalog == nullptr) {

@@ -5,6 +5,7 @@
 #include "base/digest.hpp"
 #include "base/error.hpp"
 #include "extension/catalog/remote_transaction.hpp"
+#include "extension/connection_state.hpp"
 #include "extension/settings.hpp"
 #include "ingest/client_lease.hpp"
 #include "proto/transaction.grpc.pb.h"
@@ -72,6 +73,9 @@ proto::WriteBatch TransactionWrites::DescribeBatch(duckdb::ClientContext& contex
 
 void TransactionWrites::StartStatement(duckdb::ClientContext& context, proto::WriteStatement& statement,
                                        const std::function<std::string()>& digest_content) {
+    if (!lease_) {  // The cluster would take it for a repetition of the first.
+        throw Error(ErrorCode::kUnsupported, "a statement can change a warehouse only once outside a BEGIN block");
+    }
     statement.set_commits(context.transaction.IsAutoCommit());
     statement.set_statement_index(statement_count_++);
     if (!statement.commits() || !GetBatchId(context).empty()) {  // A BEGIN block can set its batch id later.
@@ -120,9 +124,10 @@ void TransactionWrites::Commit(duckdb::ClientContext& context) {
     }
     const auto send = [&] {
         for (int round_count = 0; round_count < kMaxValidationRoundCount; ++round_count) {
+            CheckInterrupt(context.interrupted);
             *request.mutable_layer() = *layer_;
-            proto::WriteResult result =
-                session_->Call(&TransactionStub::CommitTransaction, request, context.interrupted);
+            // A commit can rewrite segments, so it has no timeout.
+            proto::WriteResult result = lease_->SendRequest(&TransactionStub::CommitTransaction, request);
             if (result.stale_statement_indexes().empty()) {
                 return result;
             }
@@ -189,6 +194,9 @@ proto::WriteResult TransactionWrites::SendCommit(duckdb::ClientContext& context,
         session_->RecordSnapshot(result.committed_snapshot_id());
         catalog_.RemoveCachedTables(table_names_);
         ResetBatchId(context);
+        // A statement with a plan then publishes its own statistics.
+        ConnectionState::Get(context)->AddStatistics(duckdb::MAXIMUM_QUERY_ID,
+                                                     {.snapshot_id = result.committed_snapshot_id()});
     }
     return result;
 }
@@ -204,7 +212,7 @@ void RunDefinition(duckdb::ClientContext& context, duckdb::Catalog& catalog, pro
     proto::ApplyStatementRequest request;
     *request.mutable_snapshot() = transaction.GetSnapshotSelector(context);
     *request.mutable_session() = session.DescribeClient();
-    const std::string content = statement.SerializeAsString();
+    std::string content = statement.SerializeAsString();
     TransactionWrites& writes = transaction.GetWrites(context);
     writes.StartStatement(context, statement, [&] { return content; });
     *request.mutable_statement() = statement;

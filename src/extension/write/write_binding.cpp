@@ -6,6 +6,7 @@
 #include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_conjunction_expression.hpp>
+#include <duckdb/planner/operator/logical_copy_database.hpp>
 #include <duckdb/planner/operator/logical_create_table.hpp>
 #include <duckdb/planner/operator/logical_delete.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
@@ -212,8 +213,12 @@ private:
         return MakeColumnReference(types_[column_index], {target_->table_index, index});
     }
 
-    /// Covers every column of the table that has been read so far.
+    /// Covers at least the columns of the table that have been read so far.
     ExpressionPointer MakeChecksum() {
+        statement_.set_checks_all_columns(!binder_.context.transaction.IsAutoCommit());
+        for (size_t index = 0; statement_.checks_all_columns() && index < types_.size(); ++index) {
+            ReadTargetColumn(index);
+        }
         ExpressionList values;
         for (const duckdb::ColumnIndex& id : target_->GetColumnIds()) {
             if (!id.IsVirtualColumn()) {
@@ -386,6 +391,14 @@ bool BindRemoteWrite(duckdb::Binder& binder, OperatorPointer& plan) {
     if (plan->type == LogicalOperatorType::LOGICAL_EXPLAIN || plan->type == LogicalOperatorType::LOGICAL_PREPARE ||
         plan->type == LogicalOperatorType::LOGICAL_EXECUTE) {
         return !plan->children.empty() && BindRemoteWrite(binder, plan->children[0]);
+    }
+    if (plan->type == LogicalOperatorType::LOGICAL_COPY_DATABASE) {
+        const std::string& name = plan->Cast<duckdb::LogicalCopyDatabase>().info->target_database;
+        if (dynamic_cast<RemoteCatalog*>(&duckdb::Catalog::GetCatalog(binder.context, name)) != nullptr) {
+            throw Error(ErrorCode::kUnsupported,
+                        "COPY FROM DATABASE cannot write to the warehouse {}; use CREATE TABLE AS for each table",
+                        name);
+        }
     }
     OperatorPointer& body = SkipCtes(plan);
     if (!WritesWarehouse(*body)) {

@@ -9,6 +9,7 @@
 
 #include "plan/column_references.hpp"
 #include "plan/expression_identity.hpp"
+#include "plan/row_changes.hpp"
 #include "views/index/key_index_definition.hpp"
 #include "views/matching/aggregate_rollup.hpp"
 #include "views/matching/key_set.hpp"
@@ -332,9 +333,9 @@ void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder
     std::vector<RedactedShape>* shapes = options.shapes;
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
-        // A new view helps neither a session that ignores views nor a past snapshot.
+        // A new view helps neither a session that ignores views, nor a past snapshot, nor a scan of row ids.
         if (scan == nullptr || shapes == nullptr || shapes->size() == kMaxShapeCount || !options.list_views ||
-            scan->at_snapshot_id) {
+            scan->at_snapshot_id || ReadsRowIds(scan->column_ids)) {
             return;
         }
         const OperatorPath path = FindOperatorPath(plan, *scan);

@@ -8,6 +8,7 @@
 #include "plan/column_references.hpp"
 #include "plan/plan_codec.hpp"
 #include "plan/projection_map.hpp"
+#include "plan/row_changes.hpp"
 #include "plan/value_summaries.hpp"
 #include "pruning/scan_constraints.hpp"
 #include "staging/infallible_expressions.hpp"
@@ -204,7 +205,8 @@ private:
 void UseMaterializedViews(const ViewOptions& options, staging::StageBuilder& builder, OperatorPointer& plan) {
     std::vector<LogicalRemoteScan*> scans;
     VisitOperators(*plan, [&](LogicalOperator& node) {
-        if (auto* scan = dynamic_cast<LogicalRemoteScan*>(&node); scan != nullptr && options.list_views) {
+        if (auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
+            scan != nullptr && options.list_views && !ReadsRowIds(scan->column_ids)) {
             scans.push_back(scan);
         }
     });

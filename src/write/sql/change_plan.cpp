@@ -12,6 +12,7 @@
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
 #include <duckdb/planner/operator/logical_window.hpp>
 
 #include "containment/execution_guard.hpp"
@@ -27,6 +28,8 @@ namespace {
 
 using duckdb::ExpressionType;
 
+/// The parts run one after the other.
+constexpr size_t kMaxPlanPartCount = 32;
 constexpr uint64_t kChangePlanningBytes = 1ULL << 30U;
 
 bool IsZonedType(const duckdb::LogicalType& type) {
@@ -47,6 +50,10 @@ bool DependsOnTimeZone(duckdb::Expression& root) {
         }
     });
     return depends_on_zone;
+}
+
+OperatorPointer& SkipProjections(OperatorPointer& plan) {
+    return plan->type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION ? SkipProjections(plan->children[0]) : plan;
 }
 
 ExpressionPointer MakeActionConstant(RowAction action) {
@@ -74,10 +81,35 @@ public:
             }
             SortByLayout();
         }
-        result_.query.set_plan(SerializePlan(*plan_));
+        result_.query.clear_plan();
+        AddParts(std::move(plan_), MatchesRows(statement_) ? 1 : kMaxPlanPartCount);
     }
 
 private:
+    /// The stage planner gathers the result of a UNION ALL in one task, so each branch becomes a plan of its own.
+    void AddParts(OperatorPointer plan, size_t max_part_count) {
+        const OperatorPointer& source = SkipProjections(plan);
+        const auto* concatenation = dynamic_cast<duckdb::LogicalSetOperation*>(source.get());
+        const auto is_scan = [](duckdb::LogicalOperator& node) {
+            return dynamic_cast<LogicalRemoteScan*>(&node) != nullptr;
+        };
+        if (source->type != duckdb::LogicalOperatorType::LOGICAL_UNION || !concatenation->setop_all ||
+            source->children.size() > max_part_count || !ContainsOperator(*source, is_scan)) {
+            result_.parts.push_back(SerializePlan(*plan));
+            return;
+        }
+        for (size_t index = 0; index < source->children.size(); ++index) {
+            const size_t earlier_part_count = result_.parts.size();
+            OperatorPointer part = CopyPlan(context_, *plan);
+            OperatorPointer& branch = SkipProjections(part);
+            branch = OperatorPointer(std::move(branch->children[index]));
+            ExpressionList columns = MakeOutputReferences(*branch);
+            branch = MakeProjection(concatenation->table_index, std::move(columns), std::move(branch));
+            AddParts(std::move(part), max_part_count - (source->children.size() - 1 - index));
+            max_part_count -= result_.parts.size() - earlier_part_count;
+        }
+    }
+
     void CheckColumns() const {
         std::vector<std::string> expected_types;
         for (int index = 0; std::cmp_less(index, value_count_); ++index) {
@@ -205,12 +237,9 @@ private:
             return;
         }
         // The statement's own ORDER BY would gather all rows in one task, for nothing.
-        OperatorPointer* source = &plan_;
-        while ((*source)->type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION) {
-            source = (*source)->children.data();
-        }
-        if (source != &plan_ && (*source)->type == duckdb::LogicalOperatorType::LOGICAL_ORDER_BY) {
-            *source = OperatorPointer(std::move((*source)->children[0]));
+        if (OperatorPointer& source = SkipProjections(plan_);
+            source != plan_ && source->type == duckdb::LogicalOperatorType::LOGICAL_ORDER_BY) {
+            source = OperatorPointer(std::move(source->children[0]));
         }
         std::vector<size_t> key_indexes =
             RunSortKey(table_, is_partitioned ? AddPartitionColumn() : std::set<size_t>()).GetColumnIndexes();
@@ -248,8 +277,6 @@ ChangePlan ChangePlanner::PlanChange(const proto::StartQuery& start, const proto
     ApplyPlanSettings(*connection.context, start.settings());
     connection.context->transaction.BeginTransaction();
     ChangePlanBuilder(*connection.context, statement, table, result).BuildPlan(stores_rows);
-    // A view has no row ids, and what is derived from the table's rows would not hold for later ones.
-    result.query.set_skips_views(start.skips_views() || MatchesRows(statement));
     result.query.set_uses_result_cache(false);
     return result;
 } catch (const duckdb::Exception& exception) {

@@ -17,7 +17,8 @@ inline bool MatchesRows(const proto::WriteStatement& statement) {
 }
 
 struct ChangePlan {
-    proto::StartQuery query;
+    proto::StartQuery query;         ///< Without its plan.
+    std::vector<std::string> parts;  ///< Serialized plans, which together yield the rows.
     bool scans_row_ids = false;
     std::set<uint64_t> read_table_ids;  ///< Of the scans without row ids or an AT clause.
 };

@@ -3,7 +3,9 @@
 #include "plan/row_changes.hpp"
 #include "query/planning_limits.hpp"
 #include "storage/fault_point.hpp"
+#include "transport/task_calls.hpp"
 #include "write/sql/row_change.hpp"
+#include "write/sql/table_queues.hpp"
 #include "write/sql/table_statements.hpp"
 #include "write/sql/transaction_commit.hpp"
 #include "write/sql/transaction_layer.hpp"
@@ -21,6 +23,9 @@ constexpr uint32_t kSqlWriteFormatVersion = 4;
 /// The number of times that a statement which is its own transaction runs, after conflicts.
 constexpr int kMaxStatementRunCount = 10;
 constexpr int kMaxRestartCountAfterLostOutput = 2;
+/// An UPDATE can adopt appended rows, unless a merge has mixed them with rows that it has updated. A longer run that
+/// ends in a conflict would probably meet another merge.
+constexpr std::chrono::seconds kLongRunDuration{1};
 /// After this many validations, appends wait for the statement.
 constexpr int kMaxUnprotectedValidationCount = 2;
 
@@ -100,6 +105,11 @@ private:
         return snapshot_->GetBase() ? *snapshot_->GetBase() : *snapshot_;
     }
 
+    CommitQueue OpenQueue(std::string (*make_prefix)(uint64_t table_id)) {
+        return CommitQueue(database_.GetCatalog(), make_prefix(statement_.table().table_id()),
+                           [this] { CheckNotCancelled(); });
+    }
+
     void CheckNotCancelled() const {
         rewrites_.CheckNotCancelled();
         if (call_.query != nullptr) {
@@ -116,6 +126,7 @@ private:
             WaitForTurn();
         }
         for (int run_count = 1;; ++run_count) {
+            const auto start_time = std::chrono::steady_clock::now();
             try {
                 return ApplyStatement() ? CommitStatement() : proto::WriteResult();
             } catch (const Error& error) {
@@ -124,7 +135,11 @@ private:
                     throw;
                 }
             }
+            const bool is_long = std::chrono::steady_clock::now() - start_time > kLongRunDuration;
             WaitForTurn();
+            if (is_long && MatchesRows(statement_)) {
+                merge_barrier_.AcquireLock();
+            }
         }
     }
 
@@ -171,7 +186,6 @@ private:
         const bool stores_rows = statement_.operation() != Statement::DELETE_ROWS;
         const ChangePlan plan = PlanChange(edit->schema(), stores_rows);
         WriteOutput output = RunChangePlan(plan, edit->schema(), stores_rows, nullptr);
-        call_.query->statistics = output.summary.statistics();
         inserted_row_count_ = output.inserted_row_count;
         edit->mutable_added_segments()->Add(output.segments.begin(), output.segments.end());
         for (const uint64_t table_id : plan.read_table_ids) {
@@ -198,7 +212,8 @@ private:
         change.set_statement_index(statement_.statement_index());
         change.mutable_matches()->Assign(matches.begin(), matches.end());
         change.set_last_segment_id(committed_table.last_segment_id());
-        if (statement_.has_other_calls() || plan.read_table_ids.contains(table_id)) {
+        if (statement_.has_other_calls() || plan.read_table_ids.contains(table_id) ||
+            (!statement_.commits() && !statement_.checks_all_columns())) {
             change.set_row_version(committed_table.row_version());
         }
     }
@@ -234,10 +249,25 @@ private:
 
     WriteOutput RunChangePlan(const ChangePlan& plan, const proto::TableSchema& table, bool stores_rows,
                               const std::vector<proto::Segment>* target_segments) {
+        proto::StartQuery query = plan.query;
+        WriteOutput total;
+        for (const std::string& part : plan.parts) {
+            query.set_plan(part);
+            WriteOutput output = RunPlanPart(query, table, stores_rows, target_segments);
+            std::ranges::move(output.segments, std::back_inserter(total.segments));
+            std::ranges::move(output.matches, std::back_inserter(total.matches));
+            total.inserted_row_count += output.inserted_row_count;
+            AddStatistics(output.summary.statistics(), call_.query->statistics);
+        }
+        return total;
+    }
+
+    WriteOutput RunPlanPart(const proto::StartQuery& query, const proto::TableSchema& table, bool stores_rows,
+                            const std::vector<proto::Segment>* target_segments) {
         const QueryResources& resources = rewrites_.GetWorkers().queries;
         ScanResolver scans(database_, call_.principal, snapshot_, resources.limits.scan_batch_segments);
         const auto plan_stages = [&](const ObservedRowCounts& observed_row_counts) {
-            StagedQuery staged = call_.query->plan_stages(plan.query, scans, observed_row_counts);
+            StagedQuery staged = call_.query->plan_stages(query, scans, observed_row_counts);
             staged.query.request_prototype.clear_max_download_bytes();
             BindTargetScans(staged.query, target_segments);
             return staged;
@@ -347,10 +377,9 @@ private:
     ManifestStore& manifests_ = database_.GetManifests();
     WriteIdentity write_ = AuthorizeBatch(database_, call_.principal, statement_.batch());
     SnapshotPointer snapshot_ = std::dynamic_pointer_cast<const PinnedSnapshot>(call_.snapshot);
-    CommitQueue table_queue_{database_.GetCatalog(), std::format("table_queues/{}/", statement_.table().table_id()),
-                             [this] { CheckNotCancelled(); }};
-    CommitQueue append_barrier_{database_.GetCatalog(), MakeAppendBarrierPrefix(statement_.table().table_id()),
-                                [this] { CheckNotCancelled(); }};
+    CommitQueue table_queue_ = OpenQueue(MakeStatementQueuePrefix);
+    CommitQueue append_barrier_ = OpenQueue(MakeAppendBarrierPrefix);
+    CommitQueue merge_barrier_ = OpenQueue(MakeMergeBarrierPrefix);
     proto::TransactionEdits edits_;
     proto::ReadSet read_set_;
     QueryProgress last_progress_;

@@ -16,7 +16,7 @@ struct StatementQuery {
     std::function<StagedQuery(const proto::StartQuery&, ScanResolver&, const ObservedRowCounts&)> plan_stages;
     /// Cancels the statement by throwing.
     std::function<void(const QueryProgress&)> report_progress;
-    proto::ExecutionStatistics statistics;  ///< Receives those of the statement's last complete run.
+    proto::ExecutionStatistics statistics;  ///< Receives the sum over the statement's complete runs.
 };
 
 struct WriteCall {

@@ -7,6 +7,7 @@
 #include "storage/retention_check.hpp"
 #include "write/correction_barrier.hpp"
 #include "write/sql/row_change.hpp"
+#include "write/sql/table_queues.hpp"
 #include "write/sql/transaction_layer.hpp"
 
 namespace splitplan {
@@ -106,8 +107,6 @@ void CheckTableEdits(const PinnedSnapshot& parent, const proto::TransactionEdits
         }
     }
 }
-
-std::string MakeAppendBarrierPrefix(uint64_t table_id) { return std::format("append_barriers/{}/", table_id); }
 
 proto::WriteResult TransactionCommit::TryCommit(const WriteIdentity& write, const proto::TransactionEdits& edits,
                                                 const ReadSets& read_sets) {

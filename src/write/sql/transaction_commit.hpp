@@ -17,9 +17,6 @@ inline constexpr int kMaxTransactionCommitAttemptCount = 50;
 /// Throws COMMIT_CONFLICT if the tables of `parent` have changed in a way that no validation of rows can resolve.
 void CheckTableEdits(const PinnedSnapshot& parent, const proto::TransactionEdits& edits);
 
-/// Returns the key prefix of the queue that a statement on `table_id` joins when appends keep it from committing.
-std::string MakeAppendBarrierPrefix(uint64_t table_id);
-
 /// Not thread-safe.
 class TransactionCommit {
 public:
