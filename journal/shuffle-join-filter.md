@@ -1,5 +1,7 @@
 # Selective joins of two large tables
 
+These filters were replaced by [the radix join](radix-join.md).
+
 ## Problem
 
 At 1.9 billion rows, q09 shuffles 38 million claims and 35 million shipments, of which 2% match. At 15 s of CPU time it was

@@ -8,6 +8,7 @@
 #include "plan/join_properties.hpp"
 #include "plan/join_terms.hpp"
 #include "staging/difference_bounds.hpp"
+#include "staging/prefix_bounds.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -42,22 +43,9 @@ void AddPredicates(OperatorPointer& join, ExpressionList predicates) {
     predicate = MakeConjunction(duckdb::ExpressionType::CONJUNCTION_AND, std::move(predicates));
 }
 
-}  // namespace
-
-OperatorPointer NormalizeJoinPredicate(OperatorPointer node) {
-    if (FiltersJoinByDisjunction(*node)) {
-        AddPredicates(node->children[0], std::exchange(node->expressions, {}));
-    } else if (IsRewritableAnyJoin(*node)) {
-        auto terms =
-            JoinSides(*node->children[kLeftSide]).SplitPredicate(*node->Cast<duckdb::LogicalAnyJoin>().condition);
-        if (std::ranges::any_of(terms.comparisons, IsEquality)) {
-            return MakeComparisonJoin(*node, std::move(terms));
-        }
-    }
-    return node;
-}
-
-OperatorPointer AddDifferenceBounds(duckdb::ClientContext& context, OperatorPointer node) {
+/// `derive_bounds` has the signature of DeriveDifferenceBounds.
+OperatorPointer AddImpliedBounds(duckdb::ClientContext& context, OperatorPointer node,
+                                 decltype(DeriveDifferenceBounds) derive_bounds) {
     const bool is_filter = node->type == LOGICAL_FILTER;
     OperatorPointer& join = is_filter ? node->children[0] : node;
     const bool is_any_join = IsRewritableAnyJoin(*join);
@@ -76,7 +64,7 @@ OperatorPointer AddDifferenceBounds(duckdb::ClientContext& context, OperatorPoin
     const JoinSides sides(*join->children[kLeftSide]);
     duckdb::vector<duckdb::JoinCondition> bounds;
     for (const auto& residual : sides.SplitPredicate(is_filter ? *source : *predicate).residuals) {
-        std::ranges::move(DeriveDifferenceBounds(context, sides, *residual), std::back_inserter(bounds));
+        std::ranges::move(derive_bounds(context, sides, *residual), std::back_inserter(bounds));
     }
     JoinTerms terms = is_any_join ? sides.SplitPredicate(*predicate) : JoinTerms();
     const auto inequality_count = std::ranges::count_if(
@@ -89,6 +77,33 @@ OperatorPointer AddDifferenceBounds(duckdb::ClientContext& context, OperatorPoin
     }
     std::ranges::move(bounds, std::back_inserter(join->Cast<duckdb::LogicalComparisonJoin>().conditions));
     return node;
+}
+
+}  // namespace
+
+OperatorPointer NormalizeJoinPredicate(OperatorPointer node) {
+    if (FiltersJoinByDisjunction(*node)) {
+        AddPredicates(node->children[0], std::exchange(node->expressions, {}));
+    } else if (IsRewritableAnyJoin(*node)) {
+        auto terms =
+            JoinSides(*node->children[kLeftSide]).SplitPredicate(*node->Cast<duckdb::LogicalAnyJoin>().condition);
+        if (std::ranges::any_of(terms.comparisons, IsEquality)) {
+            return MakeComparisonJoin(*node, std::move(terms));
+        }
+    }
+    return node;
+}
+
+OperatorPointer AddDifferenceBounds(duckdb::ClientContext& context, OperatorPointer node) {
+    return AddImpliedBounds(context, std::move(node), DeriveDifferenceBounds);
+}
+
+OperatorPointer AddPrefixBounds(duckdb::ClientContext& context, OperatorPointer node) {
+    // A key usually leaves fewer pairs than are worth a search among strings.
+    if (!GetKeyConditions(node->type == LOGICAL_FILTER ? *node->children[0] : *node).empty()) {
+        return node;
+    }
+    return AddImpliedBounds(context, std::move(node), DerivePrefixBounds);
 }
 
 }  // namespace splitplan::staging

@@ -14,4 +14,7 @@ OperatorPointer NormalizeJoinPredicate(OperatorPointer node);
 /// inequalities of DeriveDifferenceBounds as further conditions, provided that they complete an interval.
 OperatorPointer AddDifferenceBounds(duckdb::ClientContext& context, OperatorPointer node);
 
+/// Like AddDifferenceBounds, with DerivePrefixBounds, for a join without keys.
+OperatorPointer AddPrefixBounds(duckdb::ClientContext& context, OperatorPointer node);
+
 }  // namespace splitplan::staging

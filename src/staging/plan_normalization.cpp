@@ -186,6 +186,10 @@ void NormalizeJoinPredicates(StageBuilder& builder, OperatorPointer& plan) {
     RewriteBottomUp(plan, std::bind_front(AddDifferenceBounds, std::ref(builder.GetContext())));
 }
 
+void BoundPrefixJoins(StageBuilder& builder, OperatorPointer& plan) {
+    RewriteBottomUp(plan, std::bind_front(AddPrefixBounds, std::ref(builder.GetContext())));
+}
+
 void NormalizeOperators(StageBuilder& builder, OperatorPointer& plan) {
     RewriteBottomUp(plan, std::bind_front(&Normalizer::NormalizeOperator, Normalizer(builder)));
 }

@@ -11,6 +11,7 @@ namespace splitplan::staging {
 void DecorrelateExists(StageBuilder& builder, OperatorPointer& plan);
 /// See join_predicates.hpp.
 void NormalizeJoinPredicates(StageBuilder& builder, OperatorPointer& plan);
+void BoundPrefixJoins(StageBuilder& builder, OperatorPointer& plan);
 /// Rewrites delim joins to CTEs and set operations without ALL to joins and aggregates, and inlines the CTEs that are
 /// cheaper to recompute than to exchange.
 void NormalizeOperators(StageBuilder& builder, OperatorPointer& plan);

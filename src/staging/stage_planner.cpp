@@ -9,7 +9,10 @@
 #include "plan/plan_shape.hpp"
 #include "pruning/scan_constraints.hpp"
 #include "pruning/scan_ranges.hpp"
+#include "staging/cte_key_filters.hpp"
+#include "staging/disjunction_factors.hpp"
 #include "staging/metadata_answers.hpp"
+#include "staging/nearest_row_join.hpp"
 #include "staging/operator_distribution.hpp"
 #include "staging/plan_normalization.hpp"
 
@@ -45,13 +48,16 @@ constexpr auto kStagingPasses = std::to_array<Pass<StageBuilder>>({
     {"pin_collated_keys", PinKeysAgain},
     {"decorrelate_exists", staging::DecorrelateExists},
     {"normalize_join_predicates", staging::NormalizeJoinPredicates},
+    {"bound_prefix_joins", staging::BoundPrefixJoins},
     {"normalize_operators", staging::NormalizeOperators},
     {"join_distinct_keys", staging::JoinDistinctKeys},
     {"answer_from_metadata", staging::AnswerAggregatesFromMetadata},
     {"restrict_top_n_scans", staging::RestrictTopNScans},
     {"derive_scan_ranges", DeriveScanRanges},
     {"count_leaf_rows", CountLeafRows},
+    {"join_nearest_rows", staging::JoinNearestRows},
     {"derive_key_filters", DeriveScanKeyFilters},
+    {"filter_shared_ctes", staging::FilterSharedCtes},
 });
 
 }  // namespace
@@ -65,6 +71,8 @@ proto::StagePlan PlanStages(duckdb::ClientContext& context, duckdb::unique_ptr<d
             options.rewrite_scans(builder, plan);
         }
         builder.ChooseRelays(*plan);
+        // A view that has the disjunction need not have its columns, so this follows the matching of views.
+        PassRunner(context).RunPass("factor_disjunctions", plan, [&] { staging::FactorDisjunctions(*plan); });
         const auto result_columns = plan->GetColumnBindings();
         const PlanHashes hashes = HashPlanShape(*plan);
         proto::StagePlan stages =

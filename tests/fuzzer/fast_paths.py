@@ -7,10 +7,14 @@ from harness.metrics import fetch_metrics
 
 # Those of fuzzer.runner, sorted.
 QUERY_FAST_PATH_NAMES = [
+    "bound_prefix_joins",
     "chain_stages",
     "counted_aggregates",
     "dense_aggregation",
     "dimension_arrays",
+    "factor_disjunctions",
+    "filter_shared_ctes",
+    "join_nearest_rows",
     "lookup_joins",
     "overlap_head_read",
     "quantile_digests",

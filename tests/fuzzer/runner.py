@@ -23,6 +23,7 @@ import duckdb
 
 from fuzzer.expressions import TIME_ZONES
 from fuzzer.fast_paths import OUTCOME_PREFIX, count_fast_path_uses
+from fuzzer.join_queries import JoinQueryGenerator
 from fuzzer.oracles import TIMEOUT_SECONDS, Oracles, fetch_with_timeout
 from fuzzer.queries import QueryGenerator
 from fuzzer.schema import generate_tables
@@ -248,6 +249,7 @@ def main():
     parser.add_argument("--exclude", nargs="+", default=[], help="generate no SQL that matches one of these patterns")
     parser.add_argument("--udf-probability", type=float, default=0, help="share of scalars that call a Python UDF")
     parser.add_argument("--star", action="store_true", help="generate only aggregates of star joins")
+    parser.add_argument("--joins", action="store_true", help="generate only the joins that the coordinator rewrites")
     options = parser.parse_args()
     run_queries = functools.partial(
         run_seed,
@@ -255,7 +257,7 @@ def main():
         append_count=options.append_count,
         excluded_patterns=options.exclude,
         udf_probability=options.udf_probability,
-        generator_class=StarQueryGenerator if options.star else QueryGenerator,
+        generator_class=StarQueryGenerator if options.star else JoinQueryGenerator if options.joins else QueryGenerator,
     )
     run_seeds(run_queries, options)
 

@@ -7,6 +7,7 @@ import pytest
 
 from fuzzer import views
 from fuzzer.fast_paths import QUERY_FAST_PATH_NAMES, VIEW_FAST_PATH_NAMES, list_unreached_fast_paths
+from fuzzer.join_queries import JoinQueryGenerator
 from fuzzer.queries import QueryGenerator
 from fuzzer.runner import run_seed
 from fuzzer.star_queries import StarQueryGenerator
@@ -28,7 +29,9 @@ def test_random_queries_equal_plain_duckdb(seed, monkeypatch):
 
 def test_random_queries_reach_every_fast_path():
     total_outcomes = Counter()
-    for seed, generator_class in itertools.product(range(6, 12), [StarQueryGenerator, QueryGenerator]):
+    for seed, generator_class in itertools.product(
+        range(6, 12), [JoinQueryGenerator, StarQueryGenerator, QueryGenerator]
+    ):
         outcomes, failures = run_seed(seed, range(QUERY_COUNT // 2), generator_class=generator_class)
         assert not failures, "\n".join(failures)
         total_outcomes += outcomes
