@@ -43,9 +43,15 @@ A statement that loses a race validates and then runs again, while the winner st
 A cached column would have been the smallest change, but a segment has another id in a layer than after its commit, and 2.5 MB for each scanned row
 group would displace useful columns. The scan builds the ids of a row group when one of its rows first matches.
 
+## Measurements
+
+[The manual](../docs/writing.md#timings) has the times. A large write spends most of its time in DuckDB's Parquet writer and in zstd, and takes 2 to 5 times as
+long as in a DuckDB file. A profile of the update of every tenth row shows the same functions, because its vectors exceed the range limit and the segments are rewritten.
+A cross join that expanded 5 million rows to a billion took 27 s, and left one of 4 workers idle, because its scan had 5 row groups.
+
 ## Not built
 
 - A local input is one task's, however large. Sending segments as `load` does would be a second path.
 - Partition values need UTC, and all stages of a plan share its settings. A plan that needs both zones is refused.
 - `DELETE` without a condition scans the row ids.
-- A long `UPDATE` can adopt appended rows, but runs again if those arrive together with a compaction of rows that it has updated.
+- A long `UPDATE` can adopt appended rows, but runs again if those arrive together with a compaction of rows that it has updated. That run holds compaction back with a barrier.

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 
+import duckdb
 import pytest
 
 from harness.cluster import connect_plain_duckdb, get_last_query, run_cluster
@@ -108,3 +109,26 @@ def test_repeated_task_reads_the_part_of_its_first_worker(cluster, client, oracl
     finally:
         os.kill(pid, signal.SIGCONT)
     assert get_last_query(client)["retry_count"] > 0
+
+
+def test_update_by_a_partitioned_upload_conflicts_only_with_a_matching_row(cluster, client, oracle):
+    client.execute(
+        """CREATE TABLE wh.target AS FROM wh.events LIMIT 0; ALTER TABLE wh.target SET PARTITIONED BY (time::DATE);
+        ALTER TABLE wh.target SET SORTED BY (key); INSERT INTO wh.target FROM wh.events"""
+    )
+    oracle.execute("CREATE OR REPLACE TABLE wh.target AS FROM wh.events")
+    update = f"UPDATE wh.target e SET amount = amount + 1 FROM plan p WHERE {CONDITION}"
+    matching_row = "INSERT INTO wh.target VALUES (-1, -50, 0, '1969-12-18')"
+    other_row = "INSERT INTO wh.target VALUES (-2, -51, 0, '1969-12-18')"
+    initial_count = count_coordinator_uses(cluster, "partition_uploads")
+    with cluster.connect_client() as other_client:
+        client.execute(f"BEGIN; {update}")
+        other_client.execute(matching_row)
+        with pytest.raises(duckdb.Error, match="COMMIT_CONFLICT"):
+            client.execute("COMMIT")
+        client.execute(f"BEGIN; {update}")
+        other_client.execute(other_row)
+        client.execute("COMMIT")
+    assert count_coordinator_uses(cluster, "partition_uploads") > initial_count
+    oracle.execute(f"{matching_row}; {update}; {other_row}")
+    count_partitioned_uploads(cluster, client, oracle, "SELECT count(*), sum(hash(id, amount)) FROM wh.target")
