@@ -20,6 +20,7 @@ constexpr uint32_t kMinLoaderCount = 8;
 constexpr uint32_t kLoadersPerDecoder = 4;
 /// The query that happens to fill the cache pays only a part. One that reads far more than it keeps still falls behind.
 constexpr uint32_t kQueriesPerFill = 4;
+constexpr std::chrono::seconds kIdleLoaderTimeout{1};
 constexpr uint32_t kMinDiskReaderCount = 4;
 constexpr uint32_t kDiskReadersPerDecoder = 2;
 constexpr uint32_t kDecodersPerIndexBuilder = 8;
@@ -186,9 +187,11 @@ std::future<void> ColumnCache::SubmitDiskRead(std::function<void(ReadMode)> read
     return completion;
 }
 
-void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
+void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id, bool is_spare_copy) {
     const CacheKey key = MakeKey(segment, chunk_id);
-    if (!disk_cache_.ShouldPrefetchImage(key) || !wait_for_idle_time_()) {
+    // On cold caches the CPU slots are free, because the tasks wait for loads.
+    if (!disk_cache_.ShouldPrefetchImage(key) ||
+        (is_spare_copy && (!wait_for_idle_time_() || !store_loads_.WaitUntilIdle(kIdleLoaderTimeout)))) {
         return;
     }
     const auto prefetch = std::make_shared<std::packaged_task<void()>>([&] {

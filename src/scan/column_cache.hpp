@@ -82,8 +82,9 @@ public:
     void LoadIntoMemory(const proto::Segment& segment, const ColumnChunkId& chunk_id);
     /// Queues `read`, which reads pages of files in the given mode. RequestColumn repairs a damaged file.
     std::future<void> SubmitDiskRead(std::function<void(ReadMode)> read, const PrioritySource& get_priority);
-    /// Stores the column in the disk cache, in idle time, unless that could evict one in use. Waits for it.
-    void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
+    /// Stores the column in the disk cache, unless that could evict one in use, and waits for it. A spare copy is
+    /// stored only while the CPU and the loader threads have idle time.
+    void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id, bool is_spare_copy = true);
     /// Returns true if the disk cache holds the secondary index `index_id`. Otherwise, it can start to build the index.
     bool PrepareSecondaryIndex(const proto::Segment& segment, const ColumnChunkId& index_id);
     /// See DiskCache::ReleaseSpace.

@@ -35,10 +35,16 @@ public:
 
     /// `function` must not throw.
     void SubmitLoad(CacheKey key, LoadPriority priority, LoadFunction function);
-    /// Transfers the queued load of `key` to `priority`, if there is one and that has a lower rank.
+    /// Transfers the queued or running load of `key` to `priority`, if there is one and that has a lower rank.
     void RaisePriority(CacheKey key, const LoadPriority& priority);
     /// Returns the number of loads that have not started.
     size_t GetQueuedCount();
+    /// Returns true once no load is queued or running, or false if some have been for `timeout`, which can have begun
+    /// before the call.
+    bool WaitUntilIdle(std::chrono::nanoseconds timeout);
+    /// Returns a thread-safe function that yields the current rank of the calling thread's load, until that ends. It
+    /// yields 0 if the thread runs no load.
+    static std::function<uint64_t()> GetRankSource();
 
 private:
     struct Load {
@@ -48,12 +54,15 @@ private:
     };
 
     void RunLoads(const std::stop_token& stop_token);
-    void RunLoad(const Load& load) const;
+    void ChargeLoad(LoadAccount& account, std::chrono::nanoseconds duration, std::chrono::nanoseconds cpu_time) const;
 
     const LoadQueueOptions options_;
     std::mutex mutex_;
     std::condition_variable_any load_queued_;
+    std::condition_variable idled_;
     std::list<Load> loads_;
+    std::list<Load> running_loads_;
+    std::chrono::steady_clock::time_point last_idle_time_;
     uint64_t started_load_count_ = 0;
     std::vector<std::jthread> threads_;
 };

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "scan/column_encoder.hpp"
+#include "scan/load_queue.hpp"
 #include "scan/pooling_allocator.hpp"
 #include "scan/row_group_statistics.hpp"
 
@@ -254,15 +255,25 @@ uint64_t SegmentReader::CountPageBytes(SegmentFile& file, uint32_t row_group_ind
 }
 
 void SegmentReader::AcquireDecoder() {
+    const std::function<uint64_t()> get_rank = LoadQueue::GetRankSource();
     std::unique_lock lock(mutex_);
-    decoder_released_.wait(lock, [&] { return free_decoder_count_ > 0; });
-    --free_decoder_count_;
+    if (free_decoder_count_ > 0) {
+        --free_decoder_count_;
+        return;
+    }
+    waiting_ranks_.push_back(&get_rank);
+    decoder_released_.wait(lock, [&] { return std::ranges::count(waiting_ranks_, &get_rank) == 0; });
 }
 
 void SegmentReader::ReleaseDecoder() {
     const std::scoped_lock lock(mutex_);
-    ++free_decoder_count_;
-    decoder_released_.notify_one();
+    if (waiting_ranks_.empty()) {
+        ++free_decoder_count_;
+        return;
+    }
+    waiting_ranks_.erase(
+        std::ranges::min_element(waiting_ranks_, {}, [](const auto* get_rank) { return (*get_rank)(); }));
+    decoder_released_.notify_all();
 }
 
 }  // namespace splitplan

@@ -47,6 +47,7 @@ public:
     void InspectFile(SegmentFile& file, const std::function<void(duckdb::ParquetReader&)>& inspect);
 
 private:
+    /// A free decoder goes to the waiting load with the lowest rank.
     void AcquireDecoder();
     void ReleaseDecoder();
 
@@ -54,6 +55,7 @@ private:
     MemoryCache<SegmentFooter> footers_;
     std::mutex mutex_;
     std::condition_variable decoder_released_;
+    std::vector<const std::function<uint64_t()>*> waiting_ranks_;  ///< Empty while a decoder is free.
     uint32_t free_decoder_count_;
 };
 

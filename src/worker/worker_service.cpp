@@ -257,7 +257,7 @@ void WarmColumns(ColumnCache& cache, const proto::WarmCacheRequest& request, con
                 if (request.loads_into_memory()) {
                     cache.RequestColumn(split.segment(), chunk_id);
                 } else {
-                    cache.PrefetchColumn(split.segment(), chunk_id);
+                    cache.PrefetchColumn(split.segment(), chunk_id, /*is_spare_copy=*/!request.is_first_copy());
                 }
             }
         }

@@ -75,19 +75,23 @@ CommitPrefetcher::WorkerRequests CommitPrefetcher::BuildRequests(uint64_t table_
             const size_t replica_count = worker_pool_.GetReplicaGroups().CountReplicas(*replicated_scan, now);
             replicas = RankReplicas(replicated_scan->group_hash, worker_hashes, replica_count + spare_count);
         }
-        std::map<size_t, std::vector<RowGroupReference>> row_groups_by_worker;
+        // By whether they are spare copies, and by worker.
+        std::map<std::pair<bool, size_t>, std::vector<RowGroupReference>> row_groups_by_worker;
         for (const RowGroupReference& row_group : row_groups) {
             const bool is_replicated = replicated_scan && IsReplicated(*replicated_scan, *row_group.segment);
             const WorkerChoices choices = RankWorkers(row_group, worker_hashes);
             const auto worker_indexes = is_replicated
                                             ? std::span<const size_t>(replicas)
                                             : std::span(choices).first(std::min(1 + spare_count, workers->size()));
-            for (const size_t worker_index : worker_indexes) {
-                row_groups_by_worker[worker_index].push_back(row_group);
+            for (size_t rank = 0; rank < worker_indexes.size(); ++rank) {
+                const bool is_spare = rank > 0 && rank + spare_count >= worker_indexes.size();
+                row_groups_by_worker[{is_spare, worker_indexes[rank]}].push_back(row_group);
             }
         }
-        for (const auto& [worker_index, worker_row_groups] : row_groups_by_worker) {
+        for (const auto& [key, worker_row_groups] : row_groups_by_worker) {
+            const auto [is_spare, worker_index] = key;
             requests.emplace_back((*workers)[worker_index], BuildWarmRequest(scan, worker_row_groups));
+            requests.back().second.set_is_first_copy(!is_spare);
         }
     }
     return requests;

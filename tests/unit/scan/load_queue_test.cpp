@@ -59,6 +59,26 @@ TEST(LoadQueueTest, StartsTheOldestLoadAtIntervals) {
         "axbcyd");
 }
 
+TEST(LoadQueueTest, RaisesTheRankOfARunningLoadAndIsNotIdleMeanwhile) {
+    std::latch started(1);
+    std::latch raised(1);
+    LoadQueue queue({});
+    const CacheKey key = CacheKey::HashName("prefetch");
+    queue.SubmitLoad(key, nullptr, [&](const LoadPriority&) {
+        const auto get_rank = LoadQueue::GetRankSource();
+        EXPECT_EQ(get_rank(), UINT64_MAX);
+        started.count_down();
+        raised.wait();
+        EXPECT_EQ(get_rank(), 7);
+    });
+    started.wait();
+    EXPECT_FALSE(queue.WaitUntilIdle(std::chrono::milliseconds(1)));
+    queue.RaisePriority(key, MakeLoadPriority(7));
+    raised.count_down();
+    EXPECT_TRUE(queue.WaitUntilIdle(std::chrono::hours(1)));
+    EXPECT_EQ(LoadQueue::GetRankSource()(), 0);
+}
+
 TEST(LoadQueueTest, ChargesALoadThatOnlyWaits) {
     const LoadPriority priority = MakeLoadPriority(0);
     {
