@@ -39,6 +39,7 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "hash_plan_shape",
     "join_distinct_keys",
     "join_nearest_rows",
+    "parse_text_keys",
     "quantile_digests",
     "random_key_samples",
     "restrict_top_n_scans",

@@ -29,13 +29,38 @@ void SetEntry(hwy::uint128_t& entry, KeyedRow value) { entry = {.lo = value.row,
 KeyedRow SplitEntry(uint64_t entry) { return {.key_offset = entry >> 32, .row = static_cast<uint32_t>(entry)}; }
 KeyedRow SplitEntry(hwy::uint128_t entry) { return {.key_offset = entry.hi, .row = static_cast<uint32_t>(entry.lo)}; }
 
-/// The keys without NULLs of a chunk. Keys have equal bytes if and only if they are equal in SQL.
+/// For each of `strings`, writes the index of an equal one that is not later. It finds most repeats of a short string
+/// and of a pointer to a long one, as a key that is computed from a dictionary or a sorted column has.
+void FindRepeatedStrings(std::span<const duckdb::string_t> strings, const duckdb::ValidityMask& validity,
+                         uint32_t* sources) {
+    using Words = std::array<uint64_t, 2>;
+    constexpr int kSlotBitCount = 10;
+    constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+    std::array<uint16_t, 1 << kSlotBitCount> slots{};
+    for (uint32_t index = 0; index < strings.size(); ++index) {
+        const auto [first, second] = std::bit_cast<Words>(strings[index]);
+        uint16_t& slot = slots[((first + std::rotl(second, 29)) * kGoldenRatio) >> (64 - kSlotBitCount)];
+        const auto [other_first, other_second] = std::bit_cast<Words>(strings[slot]);
+        const bool is_repeat = ((first ^ other_first) | (second ^ other_second)) == 0 &&
+                               validity.RowIsValid(index) == validity.RowIsValid(slot);
+        sources[index] = slot = is_repeat ? slot : index;
+    }
+}
+
+/// The keys without NULLs of a chunk, except for most repeated ones. Keys have equal bytes if and only if they are
+/// equal in SQL.
 struct KeyBytes {
     explicit KeyBytes(duckdb::DataChunk& chunk) {
         chunk.Flatten();
         duckdb::ValidityMask validity;
         for (duckdb::Vector& column : chunk.data) {
             validity.Combine(duckdb::FlatVector::Validity(column), chunk.size());
+        }
+        if (chunk.ColumnCount() == 1 && chunk.data[0].GetType().InternalType() == duckdb::PhysicalType::VARCHAR) {
+            FindRepeatedStrings({duckdb::FlatVector::GetData<duckdb::string_t>(chunk.data[0]), chunk.size()}, validity,
+                                sources.data());
+        } else {
+            FillSequence(0, chunk.size(), sources.data());
         }
         if (chunk.ColumnCount() > 1 || chunk.data[0].GetType().IsFloating()) {
             const duckdb::OrderModifiers modifiers(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST);
@@ -47,7 +72,7 @@ struct KeyBytes {
         keys.reserve(chunk.size());
         indexes.reserve(chunk.size());
         for (size_t index = 0; index < chunk.size(); ++index) {
-            if (validity.RowIsValid(index)) {
+            if (sources[index] == index && validity.RowIsValid(index)) {
                 keys.push_back(values[index]);
                 indexes.push_back(index);
             }
@@ -57,6 +82,7 @@ struct KeyBytes {
     std::optional<duckdb::Vector> sort_keys;
     std::vector<std::string_view> keys;
     std::vector<uint32_t> indexes;
+    VectorArray<uint32_t> sources;  ///< By row: itself, or the earlier row whose key it repeats.
 };
 
 /// Distributes the keys to buckets by their upper bits, and sorts each bucket within the CPU cache.
@@ -388,6 +414,9 @@ void KeyIndex::LookUpVectors(duckdb::DataChunk& keys, uint32_t* key_ids) const {
     const KeyBytes bytes(keys);
     std::fill_n(key_ids, keys.size(), kNoMatch);
     byte_keys_->LookUpKeys(bytes.keys, bytes.indexes.data(), key_ids);
+    for (size_t index = 0; index < keys.size(); ++index) {
+        key_ids[index] = key_ids[bytes.sources[index]];
+    }
     ConvertToKeyIds({key_ids, keys.size()});
 }
 

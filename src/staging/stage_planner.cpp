@@ -15,6 +15,7 @@
 #include "staging/nearest_row_join.hpp"
 #include "staging/operator_distribution.hpp"
 #include "staging/plan_normalization.hpp"
+#include "staging/text_keys.hpp"
 
 namespace splitplan {
 namespace {
@@ -56,6 +57,7 @@ constexpr auto kStagingPasses = std::to_array<Pass<StageBuilder>>({
     {"derive_scan_ranges", DeriveScanRanges},
     {"count_leaf_rows", CountLeafRows},
     {"join_nearest_rows", staging::JoinNearestRows},
+    {"parse_text_keys", staging::ParseTextKeys},
     {"derive_key_filters", DeriveScanKeyFilters},
     {"filter_shared_ctes", staging::FilterSharedCtes},
 });

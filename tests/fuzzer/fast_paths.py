@@ -17,6 +17,7 @@ QUERY_FAST_PATH_NAMES = [
     "join_nearest_rows",
     "lookup_joins",
     "overlap_head_read",
+    "parse_text_keys",
     "quantile_digests",
     "radix_joins",
     "random_key_samples",

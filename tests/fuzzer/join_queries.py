@@ -7,7 +7,13 @@ from fuzzer.queries import Query, QueryGenerator
 class JoinQueryGenerator(QueryGenerator):
     def generate_query(self):
         *_, small, large = sorted(self.tables, key=lambda table: table.row_count)
-        shapes = [self.join_on_prefix, self.join_shared_cte, self.join_nearest_row, self.filter_by_key_pairs]
+        shapes = [
+            self.join_on_prefix,
+            self.join_shared_cte,
+            self.join_nearest_row,
+            self.join_on_text,
+            self.filter_by_key_pairs,
+        ]
         return Query(self.random.choice(shapes)(small, large))
 
     def choose_column(self, table, *kinds):
@@ -43,6 +49,12 @@ class JoinQueryGenerator(QueryGenerator):
                         ORDER BY b.{value} {self.random.choice(["ASC", "DESC"])} LIMIT 1)"""
         template = self.random.choice(["SELECT a.id, {1} AS v FROM {0} a", "SELECT a.id, v FROM {0} a, LATERAL {1}"])
         return template.format(self.select_few_rows(small), subquery)
+
+    def join_on_text(self, small, large):
+        text = self.random.choice([f"a.{self.choose_column(small, 'string')}", "repeat('0', a.id % 2) || (a.id - 3)"])
+        join_type = self.random.choice(["INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"])
+        return f"""SELECT a.id, count(*) AS n FROM {self.select_few_rows(small)} a {join_type} JOIN wh.{large.name} b
+                   ON b.{self.choose_column(large, "integer")}::VARCHAR = {text} GROUP BY ALL"""
 
     def filter_by_key_pairs(self, _, large):
         names = [self.choose_column(large, "integer", "string") for _ in range(2)]

@@ -6,6 +6,8 @@ from harness.cluster import get_last_query
 
 LOCAL_TABLES = """
     CREATE TABLE plan AS SELECT nullif(i % 20 * 100, 300)::INTEGER AS route_id FROM range(25) t(i);
+    CREATE TABLE codes AS
+        SELECT unnest(['7', '7', '12', '012', ' 13', '+14', '15.0', '1e2', '-0', 'x', '9999999999', NULL]) AS code;
     CREATE TABLE zones AS SELECT unnest(['001', '001', '02', '0_3', '%99', 'é', '', NULL]) AS prefix;
     CREATE TABLE cutoffs AS SELECT i AS route_id, nullif(i % 9 * 60000 - 1, 59999) AS cutoff FROM range(12) t(i)"""
 ROW_COUNT = 100_000
@@ -84,3 +86,22 @@ def test_key_pairs_in_a_disjunction_get_a_list_for_each_column(connections, last
     pairs = " OR ".join(f"(route_id = {index * 37} AND depot_id = {index % 7})" for index in range(40))
     sql = f"SELECT id FROM wh.shipments WHERE {pairs} OR {last_operand}"
     assert ("factor_disjunctions" in list_changing_passes(connections, sql)) == is_factored
+
+
+@pytest.mark.parametrize("join_type", ["INNER", "LEFT", "SEMI", "ANTI"])
+def test_integer_cast_to_text_is_filtered_by_the_canonical_numbers(connections, join_type):
+    sql = f"SELECT code, count(*) FROM codes {join_type} JOIN wh.shipments ON route_id::VARCHAR = code GROUP BY ALL"
+    assert get_last_query(check_query(connections, sql))["rows_scanned"] < ROW_COUNT / 10
+
+
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "route_id::VARCHAR IN (FROM codes)",
+        "EXISTS (FROM codes WHERE route_id::VARCHAR IS NOT DISTINCT FROM code)",
+        "'0' || depot_id IN (FROM codes WHERE code IS NOT NULL)",
+        "repeat(left(postcode, 3), 9) IN (SELECT repeat(prefix, 9) FROM zones WHERE prefix IS NOT NULL)",
+    ],
+)
+def test_computed_text_keys_keep_null_results(connections, predicate):
+    check_query(connections, f"SELECT {predicate}, count(*) FROM wh.shipments GROUP BY ALL")
