@@ -73,6 +73,7 @@ void CandidateRows::AddRows(duckdb::DataChunk& rows) {
 bool CandidateRows::VisitCandidates(const ColumnRanges& statistics,
                                     const std::function<bool(const Candidate&)>& visit) const {
     std::vector<pruning::Interval> bounds;
+    bounds.reserve(locators_.size());
     for (const Locator& locator : locators_) {
         bounds.push_back(DecodeStatistics(statistics, locator.column_id));
     }

@@ -77,6 +77,11 @@ std::optional<ViewMaintenance::UpdatedView> ViewMaintenance::DescribeDueView(con
                              .is_in_first_build = is_in_first_build};
     const auto now = Clock::now();
     ViewProgress& progress = progress_by_key_[updated_view.key];
+    if (std::exchange(progress.is_in_first_build, is_in_first_build) && !is_in_first_build &&
+        scope == UpdateScope::kRecent) {
+        spdlog::info("materialized view {} has finished its first build with covered_row_count={} of row_count={}",
+                     view.name(), CountCoveredRows(table, view), table.root().row_count());
+    }
     // A command has covered or deleted rows, which can be those that caused the crashes.
     if (!progress.crash_backoff.CanRun(now) && updated_view.uncovered_row_count < progress.crashed_row_count) {
         progress.crash_backoff = {};

@@ -31,6 +31,7 @@ private:
         std::string complete_version;  ///< The trees for which the view last needed no update.
         Clock::time_point next_update_time;
         bool is_updating = false;
+        bool is_in_first_build = false;
         bool is_isolated = false;  ///< It does not share an update until it is complete again.
         CrashBackoff crash_backoff;
         uint64_t crashed_row_count = 0;  ///< The uncovered rows at the last crash.
