@@ -148,6 +148,12 @@ def test_scan_that_needs_other_keys_does_not_use_the_index(parcels, clauses):
     assert parcels.look_up(clauses) == set()
 
 
+def test_key_with_many_rows_does_not_use_the_index(cluster):
+    parcels = Parcels(cluster, ("--partition-by", "sent_at::DATE"), column_names=("depot",))
+    assert parcels.look_up("WHERE depot IN (1, 2)") == set()
+    assert parcels.look_up("WHERE depot = 7", row_count=0) == {"depot"}
+
+
 def test_session_can_ignore_indexes(parcels):
     parcels.client.execute("SET splitplan_use_materialized_views = false")
     assert parcels.look_up(f"WHERE code = {format_code(10)}", row_count=2) == set()

@@ -21,10 +21,12 @@ namespace {
 
 /// Workers turn a disjunction of up to this many equalities into a key filter.
 constexpr size_t kMaxHashCountPerQuery = STANDARD_VECTOR_SIZE;
-constexpr size_t kMaxCandidateRowCount = 4 * kMaxLookupKeyCount;
-/// With more keys per row group, nearly all row groups hold one.
+/// With more keys or candidates per row group, nearly all row groups hold one.
 constexpr uint64_t kMaxKeyCountPerRowGroup = 2;
+constexpr uint64_t kMaxCandidateCountPerRowGroup = 8;
+// The limits of a scan of few row groups.
 constexpr uint64_t kMinAcceptedKeyCount = 16;
+constexpr uint64_t kMinAcceptedCandidateCount = 1024;
 
 class CandidateSink final : public QuerySink {
 public:
@@ -90,7 +92,7 @@ public:
             ReadCandidates(view,
                            std::span(hashes).subspan(begin, std::min(kMaxHashCountPerQuery, hashes.size() - begin)),
                            *candidates);
-            if (candidates->GetCount() >= kMaxCandidateRowCount) {
+            if (candidates->GetCount() >= max_candidate_count_) {
                 return false;
             }
         }
@@ -101,11 +103,9 @@ public:
 private:
     /// Returns the ascending hashes of the shortest list of keys for the column, or nothing if there is no short one.
     [[nodiscard]] std::vector<int64_t> HashScanKeys(uint32_t column_id) const {
-        const uint64_t row_group_count =
-            std::max(segments_.GetSegmentCount(), segments_.GetRowCount() / kViewSegmentRowCount);
         const uint64_t max_key_count =
-            std::clamp<uint64_t>(kMaxKeyCountPerRowGroup * row_group_count, kMinAcceptedKeyCount, kMaxLookupKeyCount);
-        if (row_group_count < 2) {
+            std::clamp<uint64_t>(kMaxKeyCountPerRowGroup * row_group_count_, kMinAcceptedKeyCount, kMaxLookupKeyCount);
+        if (row_group_count_ < 2) {
             return {};
         }
         std::vector<pruning::Point> keys = ListRangeKeys(GetRange(stage_.scan().ranges(), column_id));
@@ -143,7 +143,7 @@ private:
                             .segments = parts.ReadAllSegments(),
                             .make_sql = [&](duckdb::ClientContext&, const std::string& rows_sql) {
                                 return std::format("FROM ({}) WHERE {} LIMIT {}", rows_sql, predicate,
-                                                   kMaxCandidateRowCount);
+                                                   max_candidate_count_);
                             }};
         if (select.segments.GetSegmentCount() == 0) {
             return;
@@ -185,6 +185,9 @@ private:
     const ExecutableQuery& query_;
     const proto::Stage& stage_;
     SegmentCover& segments_;
+    uint64_t row_group_count_ = std::max(segments_.GetSegmentCount(), segments_.GetRowCount() / kViewSegmentRowCount);
+    uint64_t max_candidate_count_ = std::clamp<uint64_t>(kMaxCandidateCountPerRowGroup * row_group_count_,
+                                                         kMinAcceptedCandidateCount, 4 * kMaxLookupKeyCount);
 };
 
 }  // namespace

@@ -1,9 +1,9 @@
 #include "views/maintenance/view_backlog.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "storage/deletion_vector.hpp"
-#include "storage/segment_tree.hpp"
 #include "storage/table_change.hpp"
 
 namespace splitplan {
@@ -11,37 +11,36 @@ namespace {
 
 constexpr std::chrono::hours kFailureLifetime(1);
 
-/// Visits the segments that hold the last `row_count` rows of the tree, until `visit_segment` returns false.
-void VisitNewestSegments(ManifestStore& manifests, const proto::NodeReference& root, uint64_t row_count,
-                         const std::function<bool(const proto::Segment&)>& visit_segment) {
-    uint64_t skippable_row_count = root.row_count() - std::min(row_count, root.row_count());
-    bool has_started = skippable_row_count == 0;
-    bool has_ended = false;
-    const auto try_skip_rows = [&](uint64_t skipped_row_count) {
-        const bool is_skipped = !has_started && skipped_row_count <= skippable_row_count;
-        skippable_row_count -= is_skipped ? skipped_row_count : 0;
-        return has_ended || is_skipped;
-    };
-    VisitTree(manifests, root,
-              {.enter_node = [&](const proto::NodeReference& node) { return !try_skip_rows(node.row_count()); },
-               .visit_segment =
-                   [&](const proto::Segment& segment) {
-                       if (!try_skip_rows(CountLiveRows(segment))) {
-                           has_started = true;
-                           has_ended = !visit_segment(segment);
-                       }
-                   }});
+/// Visits segments from the last one, until they have `row_count` rows, and subtracts their rows from it. With
+/// `skips_subtrees`, it can omit all but the oldest of them.
+void VisitNewestSegments(ManifestStore& manifests, const proto::NodeReference& root, bool skips_subtrees,
+                         uint64_t& row_count, const std::function<void(const proto::Segment&)>& visit_segment) {
+    if (root.segment_count() == 0 || row_count == 0) {
+        return;
+    }
+    if (skips_subtrees && root.row_count() < row_count) {
+        row_count -= root.row_count();
+        return;
+    }
+    const NodePointer node = manifests.ReadNodes({&root}).front();
+    for (const proto::Segment& segment : std::views::reverse(node->segments())) {
+        if (row_count > 0) {
+            row_count -= std::min(row_count, CountLiveRows(segment));
+            visit_segment(segment);
+        }
+    }
+    for (const proto::NodeReference& child : std::views::reverse(node->children())) {
+        VisitNewestSegments(manifests, child, skips_subtrees, row_count, visit_segment);
+    }
 }
 
 /// Returns the first segment of the rows that the queries of `view` read, or nullopt if they can read all rows.
 std::optional<proto::Segment> FindFirstRecentSegment(ManifestStore& manifests, const proto::TableState& table,
                                                      const proto::ViewState& view) {
     std::optional<proto::Segment> first_segment;
-    if (!view.was_built() && view.urgent_row_count() > 0 && view.urgent_row_count() < table.root().row_count()) {
-        VisitNewestSegments(manifests, table.root(), view.urgent_row_count(), [&](const proto::Segment& segment) {
-            first_segment = segment;
-            return false;
-        });
+    if (uint64_t row_count = view.urgent_row_count(); !view.was_built() && row_count < table.root().row_count()) {
+        VisitNewestSegments(manifests, table.root(), /*skips_subtrees=*/true, row_count,
+                            [&](const proto::Segment& segment) { first_segment = segment; });
     }
     return first_segment;
 }
@@ -70,17 +69,20 @@ SegmentGroup ListBuildSegments(ManifestStore& manifests, const proto::TableState
     bool has_older_rows = true;
     for (uint64_t row_count = std::max<uint64_t>(window.row_count, 1); segments.empty() && has_older_rows;
          row_count *= 2) {
-        has_older_rows = row_count < view.uncovered_root().row_count();
-        VisitNewestSegments(manifests, view.uncovered_root(), row_count, [&](const proto::Segment& segment) {
-            if (window.scope == UpdateScope::kRecent && !is_recent(segment)) {
-                has_older_rows = false;
-            } else if ((window.scope != UpdateScope::kBacklog || !is_recent(segment)) &&
-                       window.accepts_segment(segment)) {
-                segments.push_back(segment);
-            }
-            return true;
-        });
+        has_older_rows = row_count <= view.uncovered_root().row_count();
+        uint64_t remaining_row_count = row_count;
+        VisitNewestSegments(manifests, view.uncovered_root(), /*skips_subtrees=*/false, remaining_row_count,
+                            [&](const proto::Segment& segment) {
+                                if (window.scope == UpdateScope::kRecent && !is_recent(segment)) {
+                                    has_older_rows = false;
+                                    remaining_row_count = 0;
+                                } else if ((window.scope != UpdateScope::kBacklog || !is_recent(segment)) &&
+                                           window.accepts_segment(segment)) {
+                                    segments.push_back(segment);
+                                }
+                            });
     }
+    std::ranges::reverse(segments);
     if (has_older_rows) {
         const auto second_partition = std::ranges::find_if(segments, [&](const proto::Segment& segment) {
             return segment.partition_value() != segments.front().partition_value();
