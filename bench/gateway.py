@@ -49,6 +49,7 @@ def measure_latency(python_client: Any, connection: Any, sql: str) -> dict[str, 
     functions = {
         "python": lambda: python_client.execute(sql, [3000]).fetchall(),
         "psycopg": lambda: connection.execute(sql.replace("?", "%s"), [3000]).fetchall(),
+        "psycopg_untyped": lambda: connection.execute(sql.replace("?", "%s"), ["3000"]).fetchall(),
     }
     if sorted(functions["python"]()) != sorted(functions["psycopg"]()):
         raise RuntimeError(f"the clients disagree on sql={sql}")

@@ -10,6 +10,7 @@ namespace splitplan {
 namespace {
 
 constexpr std::chrono::milliseconds kSupervisionInterval{10};
+constexpr std::chrono::milliseconds kIdleInterval{250};
 constexpr std::chrono::seconds kPasswordTimeout{10};
 /// Leaves capacity for cancellation requests when --max-connections is reached.
 constexpr size_t kExtraConnectionCount = 256;
@@ -66,7 +67,7 @@ void GatewayServer::PollSockets() {
         sockets.push_back({.fd = thread.is_terminated ? -1 : thread.connection->GetDescriptor(), .events = POLLRDHUP});
     }
     sockets.push_back({.fd = listener_.GetDescriptor(), .events = POLLIN});
-    poll(sockets.data(), sockets.size(), kSupervisionInterval.count());
+    poll(sockets.data(), sockets.size(), (threads_.empty() ? kIdleInterval : kSupervisionInterval).count());
     for (size_t index = 0; ConnectionThread& thread : threads_) {
         if (sockets[index++].revents != 0) {
             // The thread still reads what has arrived, which can be a cancellation request.

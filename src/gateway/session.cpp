@@ -1,7 +1,7 @@
 // The messages of a Session. session_commands.cpp has its commands.
 #include "gateway/session.hpp"
 
-#include "gateway/types/parameter_decoder.hpp"
+#include "gateway/parameter_binding.hpp"
 
 namespace splitplan {
 namespace {
@@ -112,10 +112,12 @@ void Session::Handle(const BindMessage& message) {
     }
     const auto prepared = GetStatement(message.statement_name);
     RequireUsableTransaction(prepared->statement);
-    AddPortal(message.portal_name, std::make_shared<Portal>(Portal{.prepared = prepared,
-                                                                   .values = DecodeParameters(*prepared, message),
-                                                                   .formats = message.result_formats,
-                                                                   .columns = prepared->columns}));
+    AddPortal(message.portal_name, std::make_shared<Portal>(Portal{
+                                       .prepared = prepared,
+                                       .values = BindParameters(runner_, database_.GetContext(), prepared->statement,
+                                                                prepared->parameter_oids, message),
+                                       .formats = message.result_formats,
+                                       .columns = prepared->columns}));
     writer_.WriteMessage(BackendMessage::kBindComplete);
 }
 
@@ -149,10 +151,11 @@ void Session::Handle(const SyncMessage& message) {
 void Session::DescribeStatement(PreparedStatement& prepared) {
     RequireUsableTransaction(prepared.statement);
     if (prepared.statement.query) {
-        const QueryDescription description = DescribeQuery(prepared);
+        const QueryDescription description =
+            runner_.DescribeQuery(prepared.statement, DescribeParameterOids(prepared.parameter_oids));
         for (size_t index = 0; index < prepared.parameter_oids.size(); ++index) {
             if (uint32_t& oid = prepared.parameter_oids[index]; oid == 0) {
-                oid = ChooseColumnType(description.parameter_types[index]).GetOid();
+                oid = ChooseColumnType(description.parameters[index].type).GetOid();
             }
         }
         prepared.columns =
@@ -178,59 +181,29 @@ void Session::DescribePortal(Portal& portal) {
         portal.columns = GetDeclaredCursor(fetch->cursor_name)->columns;
     } else if (std::holds_alternative<QueryCommand>(statement.command) && statement.can_return_rows) {
         // Starting a SELECT gives its exact types, and saves binding it twice.
-        if (!portal.cursor && statement.query->type == duckdb::StatementType::SELECT_STATEMENT) {
+        if (!portal.cursor && statement.is_select) {
             portal.cursor = runner_.StartQuery(statement, portal.values, /*is_last_in_batch=*/false);
         }
-        portal.columns = portal.cursor
-                             ? ResultColumns{portal.cursor->GetResult().names, portal.cursor->GetResult().types}
-                             : DescribeQuery(*portal.prepared).columns;
+        portal.columns =
+            portal.cursor
+                ? ResultColumns{portal.cursor->GetResult().names, portal.cursor->GetResult().types}
+                : runner_.DescribeQuery(statement, DescribeParameterOids(portal.prepared->parameter_oids)).columns;
     }
     portal.prepared->columns = portal.columns;
     row_writer_.WriteDescription(portal.columns, portal.formats);
-}
-
-QueryDescription Session::DescribeQuery(const PreparedStatement& prepared) {
-    std::vector<duckdb::LogicalType> types;
-    for (const uint32_t oid : prepared.parameter_oids) {
-        types.push_back(GetParameterType(FindColumnType(oid)));
-    }
-    return runner_.DescribeQuery(prepared.statement, std::move(types));
-}
-
-ParameterValues Session::DecodeParameters(const PreparedStatement& prepared, const BindMessage& message) {
-    if (message.parameters.size() != prepared.parameter_oids.size()) {
-        throw SqlError(sqlstate::kProtocolViolation, "Bind has {} parameters, but prepared statement \"{}\" has {}",
-                       message.parameters.size(), message.statement_name, prepared.parameter_oids.size());
-    }
-    ParameterValues values;
-    std::optional<QueryDescription> description;
-    for (size_t index = 0; index < message.parameters.size(); ++index) {
-        const auto& bytes = message.parameters[index];
-        const bool is_binary = message.parameter_formats.IsBinary(index);
-        ColumnType type = FindColumnType(prepared.parameter_oids[index]);
-        // DuckDB reads any other value without a type correctly as a literal, so inferring the type is rarely needed.
-        if (prepared.parameter_oids[index] == 0 && bytes && prepared.statement.query &&
-            (is_binary || bytes->starts_with("\\x") || bytes->starts_with('{') || bytes->ends_with(" BC") ||
-             GetZoneOffsetLength(*bytes) > 0)) {
-            description = description ? description : DescribeQuery(prepared);
-            type = ChooseColumnType(description->parameter_types[index]);
-        }
-        try {
-            values.push_back(DecodeParameter(database_.GetContext(), type, is_binary, bytes));
-        } catch (const std::exception& exception) {
-            throw SqlError(is_binary ? "22P03" : sqlstate::kInvalidTextRepresentation, "parameter ${} is invalid: {}",
-                           index + 1, SqlError::Convert(exception).what());
-        }
-    }
-    return values;
 }
 
 void Session::EndTransaction(bool commits) {
     std::erase_if(portals_, [&](const auto& entry) {
         return !entry.second->is_committed && !(commits && entry.second->has_hold);
     });
-    if (commits) {
-        database_.AcquireConnection();  // Completes a cursor WITH HOLD.
+    try {
+        if (commits) {
+            database_.AcquireConnection();  // Completes a cursor WITH HOLD.
+        }
+    } catch (const std::exception&) {
+        EndTransaction(/*commits=*/false);
+        throw;
     }
     transaction_.End(commits);
     for (const auto& [name, portal] : portals_) {

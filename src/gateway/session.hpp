@@ -57,8 +57,6 @@ private:
 
     void DescribeStatement(PreparedStatement& prepared);
     void DescribePortal(Portal& portal);
-    QueryDescription DescribeQuery(const PreparedStatement& prepared);
-    ParameterValues DecodeParameters(const PreparedStatement& prepared, const BindMessage& message);
 
     void RunPortal(const Execution& execution);
     /// Each returns the tag of CommandComplete, or nullopt if it has written another last message.

@@ -43,6 +43,10 @@ Session::Tag Session::RunCommand(const QueryCommand& command, const Execution& e
     if (!portal.columns) {
         portal.columns = {result.names, result.types};
     }
+    // The generated name of a column with a parameter can depend on its value.
+    if (portal.values.empty() && portal.columns->names != result.names) {
+        throw SqlError(sqlstate::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
+    }
     if (execution.describes_rows) {
         row_writer_.WriteDescription(portal.columns, portal.formats);
     }

@@ -4,6 +4,7 @@ import subprocess
 from datetime import datetime
 from pathlib import Path
 
+import psutil
 import pytest
 import sqlalchemy
 
@@ -182,3 +183,35 @@ def test_duckdb_listings_still_work(connection):
     views = connection.execute("SELECT schema_name, view_name FROM duckdb_views() WHERE schema_name <> 'main'")
     for schema_name, view_name in views.fetchall():
         connection.execute(f'FROM {schema_name}."{view_name}"')
+
+
+def test_receive_function_of_type_compares_as_oid(connection):
+    sql = """
+        SELECT typname, proname FROM pg_type t JOIN pg_proc p ON p.oid = t.typreceive
+        WHERE typreceive != 0 AND t.oid IN (23, 1007) ORDER BY 1
+    """
+    assert connection.execute(sql).fetchall() == [("_int4", "array_recv"), ("int4", "int4recv")]
+
+
+def test_column_with_name_of_catalog_keeps_duckdb_dialect(connection):
+    sql = """SELECT pg_type ~ 'b' AS Matches, "current_user" FROM (SELECT 'abc' AS pg_type, 7 AS "current_user")"""
+    cursor = connection.execute(sql)
+    assert (cursor.description[0].name, cursor.fetchone()) == ("Matches", (False, 7))
+    assert connection.execute("SELECT current_user, current_schema").fetchone() == ("analyst", "wh")
+
+
+def test_description_of_one_table_reads_no_other_file(gateway, files_directory):
+    path = files_directory / "unread.csv"
+    path.write_text("x\n" + "1\n" * 5_000_000)
+    process = psutil.Process(gateway.process.pid)
+    try:
+        initial_byte_count = process.io_counters().read_chars
+        assert len(run_psql(gateway, r"\d shipments")) == len(SHIPMENT_COLUMNS)
+        with gateway.connect() as connection:
+            connection.execute("FROM information_schema.columns WHERE table_name = 'route_plan'")
+            connection.execute("FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid WHERE relname LIKE 'ship%'")
+            assert process.io_counters().read_chars - initial_byte_count < path.stat().st_size
+            connection.execute("FROM pg_attribute")
+            assert process.io_counters().read_chars - initial_byte_count >= path.stat().st_size
+    finally:
+        path.unlink()

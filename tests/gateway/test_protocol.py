@@ -61,18 +61,21 @@ def test_portals_resume_independently(wire):
 
 
 def test_statement_description_infers_types(connection):
+    connection.execute("BEGIN")
     sql = b"SELECT charge_usd, $3 AS note, date_part($4, shipped_at) FROM shipments "
     sql += b"WHERE route_id = $1 AND shipped_at < $2"
     connection.pgconn.prepare(b"s", sql, [0, 0, 0, 25])
     description = connection.pgconn.describe_prepared(b"s")
     assert [description.param_type(index) for index in range(description.nparams)] == [23, 1114, 25, 25]
     assert [description.ftype(index) for index in range(description.nfields)] == [1700, 25, 20]
+    assert connection.execute("COMMIT").statusmessage == "COMMIT"
 
 
-def test_changed_result_type_is_an_error(wire):
+@pytest.mark.parametrize("change", ["ALTER x TYPE DOUBLE", "RENAME x TO y", "ADD y INTEGER"])
+def test_changed_result_columns_are_an_error(wire, change):
     wire.exchange(encode_message(b"Q", "CREATE TEMP TABLE t AS SELECT 1 AS x"))
     wire.exchange(encode_parse("FROM t", "s"), encode_message(b"D", b"S", "s"), SYNC)
-    wire.exchange(encode_message(b"Q", "ALTER TABLE t ALTER x TYPE DOUBLE"))
+    wire.exchange(encode_message(b"Q", f"ALTER TABLE t {change}"))
     assert wire.summarize_exchange(encode_bind(statement="s"), encode_execute(), SYNC) == ["2", "0A000", "Z"]
 
 

@@ -110,12 +110,20 @@ def test_text_without_type_takes_type_of_its_context(connection):
     sql = "SELECT count(*) FROM shipments WHERE "
     assert connection.execute(sql + "shipment_id < %s", ["10"]).fetchone() == (10,)
     assert connection.execute(sql + "shipped_at < %s", ["2026-10-01 00:10:00+02"]).fetchone() == (10,)
+    assert connection.execute(sql + "shipment_id < %s", ["1.4"]).fetchone() == (2,)
+    assert connection.execute(sql + "charge_usd > %s", ["99.715"]).fetchone() == (20,)
+    assert connection.execute(sql + "charge_usd * %s > 199.42 AND tracking_code > %s", ["2", "007"]).fetchone() == (20,)
+    assert connection.execute(
+        sql + "shipment_id < 10 AND shipment_id = ANY(%s) AND %s", ["{5,50}", "t"]
+    ).fetchone() == (1,)
     assert connection.execute(sql + "tracking_code = ANY(%s)", [["code-1", "code-7", "a'b"]]).fetchone() == (2,)
     assert connection.execute(sql + "shipment_id = ANY(%s)", ["{1,2,3}"]).fetchone() == (3,)
     assert connection.execute(sql + "shipment_id <> ALL(%s)", [[]]).fetchone() == (200000,)
 
 
-@pytest.mark.parametrize("text", ["'; DROP TABLE t; --", "2026-10-01 00:10:00+02", "{a, b}", r"\x41", "pg_catalog.x"])
+@pytest.mark.parametrize(
+    "text", ["'; DROP TABLE t; --", "2026-10-01 00:10:00+02", "{a, b}", "1.50", r"\x41", "pg_catalog.x"]
+)
 def test_text_parameter_stays_text(connection, text):
     assert connection.execute("SELECT %s, %s || ''", [text, text]).fetchone() == (text, text)
 

@@ -37,6 +37,14 @@ FROM (
     FROM gateway_types(), (VALUES (false), (true)) AS kinds(is_array)
 );
 
+-- Drivers recognize a type by its receive function.
+CREATE VIEW pg_proc AS
+SELECT DISTINCT pg_catalog.to_regproc(typreceive) AS oid, typreceive AS proname, 11::OID AS pronamespace,
+    10::OID AS proowner, 12::OID AS prolang, 'f' AS prokind, false AS proretset, 'i' AS provolatile,
+    1::SMALLINT AS pronargs, 0::OID AS prorettype, NULL::BIGINT[] AS proargtypes, NULL::BIGINT[] AS proallargtypes,
+    NULL::TEXT[] AS proargmodes, NULL::TEXT[] AS proargnames, typreceive AS prosrc, NULL::TEXT[] AS proacl
+FROM pg_catalog.pg_type;
+
 CREATE VIEW pg_description AS
 SELECT relation_oid AS objoid, 1259::OID AS classoid, 0 AS objsubid, relation_comment AS description
 FROM gateway_relations() WHERE description IS NOT NULL
@@ -101,11 +109,6 @@ CREATE TABLE pg_partitioned_table (partrelid OID, partstrat TEXT, partnatts SMAL
 CREATE TABLE pg_policy (
     oid OID, polname TEXT, polrelid OID, polcmd TEXT, polpermissive BOOL, polroles BIGINT[], polqual TEXT, polwithcheck TEXT
 );
-CREATE TABLE pg_proc (
-    oid OID, proname TEXT, pronamespace OID, proowner OID, prolang OID, prokind TEXT, proretset BOOL, provolatile TEXT,
-    pronargs SMALLINT, prorettype OID, proargtypes BIGINT[], proallargtypes BIGINT[], proargmodes TEXT[],
-    proargnames TEXT[], prosrc TEXT, proacl TEXT[]
-);
 CREATE TABLE pg_publication (oid OID, pubname TEXT, puballtables BOOL);
 CREATE TABLE pg_publication_namespace (oid OID, pnpubid OID, pnnspid OID);
 CREATE TABLE pg_publication_rel (oid OID, prpubid OID, prrelid OID, prqual TEXT, prattrs SMALLINT[]);
@@ -154,7 +157,7 @@ CREATE MACRO gateway_format_regtype(searched_oid) AS (
 CREATE MACRO to_regnamespace(searched_name) AS (SELECT min(schema_oid) FROM gateway_schemas() WHERE schema_name = searched_name);
 CREATE MACRO gateway_format_regnamespace(searched_oid) AS
     (SELECT map_from_entries(list((schema_oid, schema_name))) FROM gateway_schemas())[searched_oid::OID];
-CREATE MACRO to_regproc(function_name) AS replace(function_name, 'pg_catalog.', '');
+CREATE MACRO to_regproc(function_name) AS (1 + hash(replace(function_name, 'pg_catalog.', '')) % 2147483647)::OID;
 CREATE MACRO gateway_format_regproc(function_name) AS function_name;
 CREATE MACRO format_type(formatted_oid, modifier) AS replace(
     pg_catalog.gateway_format_regtype(formatted_oid), 'numeric',

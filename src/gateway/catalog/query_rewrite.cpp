@@ -8,6 +8,9 @@
 #include <duckdb/parser/statement/list.hpp>
 #include <duckdb/parser/tableref/list.hpp>
 
+#include <map>
+#include <set>
+
 #include "gateway/catalog/catalog_definitions.hpp"
 #include "gateway/catalog/file_tables.hpp"
 #include "gateway/engine/session_database.hpp"
@@ -64,6 +67,8 @@ class QueryRewriter {
 public:
     QueryRewriter(const RewriteOptions& options, bool has_similar_to)
         : options_(options), has_similar_to_(has_similar_to) {}
+
+    [[nodiscard]] bool HasCatalogRelation() const { return has_catalog_relation_; }
 
     void RewriteStatement(duckdb::SQLStatement& statement) {
         if (auto* select = dynamic_cast<duckdb::SelectStatement*>(&statement)) {
@@ -137,6 +142,7 @@ private:
     }
 
     void RewriteTable(duckdb::TableRef& table) {
+        has_table_ = has_table_ || table.type != duckdb::TableReferenceType::EMPTY_FROM;
         if (auto* base = dynamic_cast<duckdb::BaseTableRef*>(&table)) {
             RemoveDatabaseName(base->catalog_name, base->schema_name);
             // A qualified name also saves asking the cluster whether it has such a table.
@@ -148,6 +154,8 @@ private:
             } else if (base->schema_name == kFilesCatalog) {
                 file_table_names_.insert(base->table_name);
             }
+            has_catalog_relation_ = has_catalog_relation_ || base->schema_name == kPgCatalog ||
+                                    duckdb::StringUtil::CIEquals(base->schema_name, "information_schema");
         } else if (auto* subquery = dynamic_cast<duckdb::SubqueryRef*>(&table)) {
             RewriteSelectLists(*subquery->subquery->node);
         } else if (auto* function = dynamic_cast<duckdb::TableFunctionRef*>(&table);
@@ -171,15 +179,21 @@ private:
                 RewriteNode(*subquery->subquery->node);
             }
         } else if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
-                   cast != nullptr && cast->cast_type.id() == duckdb::LogicalTypeId::USER && options_.reads_catalog) {
+                   cast != nullptr && cast->cast_type.id() == duckdb::LogicalTypeId::USER) {
             RewriteCatalogCast(expression);
         } else if (cast != nullptr && cast->cast_type.id() == duckdb::LogicalTypeId::LIST) {
             if (const auto text = FindText(*cast->child); text && text->starts_with('{')) {
                 cast->child = MakeConstant(duckdb::Value::LIST(duckdb::LogicalType::VARCHAR, ParseArrayText(*text)));
             }
+        } else if (auto* comparison = dynamic_cast<duckdb::ComparisonExpression*>(expression.get());
+                   comparison != nullptr && options_.reads_catalog) {
+            RewriteFunctionColumn(comparison->left, *comparison->right);
+            RewriteFunctionColumn(comparison->right, *comparison->left);
         } else if (auto* column = dynamic_cast<duckdb::ColumnRefExpression*>(expression.get())) {
             RewriteColumnName(column->column_names);
-            if (const std::string name = GetFunctionName(*column); !name.empty()) {
+            // A user's table can have a column with such a name.
+            if (const std::string name = GetFunctionName(*column);
+                !name.empty() && (options_.reads_catalog || !has_table_)) {
                 expression = duckdb::make_uniq<FunctionExpression>(name, duckdb::vector<ParsedPointer>());
             }
         }
@@ -187,6 +201,15 @@ private:
             RewriteCall(*call);
         }
         expression->SetAlias(alias);
+    }
+
+    /// A column of the type regproc is shown as a function's name, but compared as its OID.
+    void RewriteFunctionColumn(ParsedPointer& operand, const duckdb::ParsedExpression& other_operand) const {
+        static const std::set<std::string> kColumnNames = {"typinput", "typoutput", "typreceive", "typsend"};
+        const auto* column = dynamic_cast<const duckdb::ColumnRefExpression*>(operand.get());
+        if (column != nullptr && kColumnNames.contains(column->GetColumnName()) && !FindText(other_operand)) {
+            operand = MakeCall("to_regproc", std::move(operand));
+        }
     }
 
     /// The binding of a file has no schema.
@@ -224,11 +247,12 @@ private:
 
     /// A cast to regclass or a similar type finds the OID of a name, or the name of an OID. The macros of
     /// pg_catalog.sql do that.
-    static void RewriteCatalogCast(ParsedPointer& expression) {
+    void RewriteCatalogCast(ParsedPointer& expression) const {
         auto& cast = expression->Cast<duckdb::CastExpression>();
         const std::string type_name = duckdb::StringUtil::Lower(duckdb::UserType::GetTypeName(cast.cast_type));
         const bool has_oid = cast.child->GetExpressionType() == ExpressionType::COLUMN_REF;
-        if (type_name == "name") {
+        if (options_.reads_catalog &&
+            (type_name == "name" || type_name == "sql_identifier" || type_name == "character_data")) {
             cast.cast_type = duckdb::LogicalType::VARCHAR;
         } else if (const std::string macro = (has_oid ? "gateway_format_" : "to_") + type_name; IsCatalogMacro(macro)) {
             expression = MakeCall(macro, std::move(cast.child));
@@ -279,10 +303,19 @@ private:
 
     const RewriteOptions& options_;
     bool has_similar_to_;  ///< DuckDB parses it as it does the operator ~.
+    bool has_table_ = false;
+    bool has_catalog_relation_ = false;
     duckdb::case_insensitive_set_t file_table_names_;
 };
 
 }  // namespace
+
+bool ReadsCatalog(const duckdb::SQLStatement& statement) {
+    const RewriteOptions options;
+    QueryRewriter rewriter(options, /*has_similar_to=*/false);
+    rewriter.RewriteStatement(*statement.Copy());
+    return rewriter.HasCatalogRelation();
+}
 
 void RewriteQuery(duckdb::SQLStatement& statement, const RewriteOptions& options) {
     const bool has_similar_to =

@@ -1,79 +1,31 @@
 #include "gateway/engine/query_runner.hpp"
 
-#include <duckdb/planner/planner.hpp>
-
 #include "gateway/catalog/query_rewrite.hpp"
 #include "gateway/protocol/sql_error.hpp"
 #include "gateway/statements/statement_policy.hpp"
 
 namespace splitplan {
-namespace {
-
-using BoundValues = duckdb::case_insensitive_map_t<duckdb::BoundParameterData>;
-
-size_t GetParameterIndex(const std::string& identifier) { return std::stoul(identifier) - 1; }
-
-bool IsResolvedType(const duckdb::LogicalType& type) {
-    return type.IsComplete() && type.id() != duckdb::LogicalTypeId::SQLNULL &&
-           type.id() != duckdb::LogicalTypeId::STRING_LITERAL;
-}
-
-/// Binds `query` with `sample` for each parameter that has a type, and adds the types that the binder infers.
-/// Returns false if the result's types depend on a parameter without a type.
-bool TryBindQuery(duckdb::ClientContext& context, const duckdb::SQLStatement& query, const duckdb::Value& sample,
-                  bool has_text_default, QueryDescription& description) {
-    duckdb::Planner planner(context);
-    for (const auto& [identifier, index] : query.named_param_map) {
-        const auto& type = description.parameter_types.at(GetParameterIndex(identifier));
-        if (duckdb::Value value = sample; IsResolvedType(type)) {
-            planner.parameter_data.emplace(identifier, value.DefaultTryCastAs(type) ? value : duckdb::Value(type));
-        } else if (has_text_default) {
-            planner.parameter_data.emplace(identifier, sample);
-        }
-    }
-    context.RunFunctionInTransaction([&] { planner.CreatePlan(query.Copy()); });
-    for (const auto& [identifier, parameter] : planner.value_map) {
-        if (IsResolvedType(parameter->return_type)) {
-            description.parameter_types.at(GetParameterIndex(identifier)) = parameter->return_type;
-        }
-    }
-    if (planner.properties.return_type == duckdb::StatementReturnType::QUERY_RESULT) {
-        description.columns = {planner.names, planner.types};
-    } else {
-        description.columns.reset();
-    }
-    return planner.plan && std::ranges::all_of(planner.types, &duckdb::LogicalType::IsComplete);
-}
-
-}  // namespace
 
 QueryDescription QueryRunner::DescribeQuery(const Statement& statement,
-                                            std::vector<duckdb::LogicalType> parameter_types) {
-    QueryDescription description{.parameter_types = std::move(parameter_types)};
-    if (!statement.can_return_rows && std::ranges::all_of(description.parameter_types, IsResolvedType)) {
-        return description;
+                                            const std::vector<ParameterDescription>& parameters) {
+    if (!statement.can_return_rows && statement.parameter_count == 0) {
+        return {.parameters = parameters};
     }
     const auto query = ExpandStatement(statement, {});
-    // Unlike a Planner, Prepare lets the extension refresh its schemas. But the extension erases the parameters' types.
+    // Unlike InferTypes, Prepare lets the extension refresh its schemas. But the extension erases the parameters'
+    // types.
     const auto prepared = database_.AcquireConnection().Prepare(query->Copy());
-    if (query->named_param_map.empty()) {
-        if (prepared->HasError()) {
-            prepared->GetErrorObject().Throw();
-        }
-        if (prepared->GetStatementProperties().return_type == duckdb::StatementReturnType::QUERY_RESULT) {
-            description.columns = {prepared->GetNames(), prepared->GetTypes()};
-        }
-        return description;
+    // With the types of its parameters, a statement can bind although it does not without them.
+    if (prepared->HasError() &&
+        (query->named_param_map.empty() || prepared->GetErrorObject().Type() != duckdb::ExceptionType::BINDER)) {
+        prepared->GetErrorObject().Throw();
     }
-    const auto bind_query = [&](const duckdb::Value& sample) {
-        if (!TryBindQuery(database_.GetContext(), *query, sample, false, description)) {
-            TryBindQuery(database_.GetContext(), *query, sample, true, description);
-        }
-    };
-    try {
-        bind_query(duckdb::Value("1"));  // A function of a NULL constant can lose its type.
-    } catch (const std::exception&) {
-        bind_query(duckdb::Value(duckdb::LogicalType::VARCHAR));  // A function such as date_part checks its constant.
+    if (!query->named_param_map.empty()) {
+        return InferTypes(database_.GetContext(), *query, parameters);
+    }
+    QueryDescription description{.parameters = parameters};
+    if (prepared->GetStatementProperties().return_type == duckdb::StatementReturnType::QUERY_RESULT) {
+        description.columns = {prepared->GetNames(), prepared->GetTypes()};
     }
     return description;
 }
@@ -109,7 +61,7 @@ duckdb::unique_ptr<duckdb::SQLStatement> QueryRunner::ExpandStatement(const Stat
 
 std::shared_ptr<ResultCursor> QueryRunner::RunStatement(duckdb::unique_ptr<duckdb::SQLStatement> statement,
                                                         const ParameterValues& values) {
-    BoundValues bound_values;
+    duckdb::case_insensitive_map_t<duckdb::BoundParameterData> bound_values;
     for (const auto& [identifier, index] : statement->named_param_map) {
         if (GetParameterIndex(identifier) < values.size()) {
             bound_values.emplace(identifier, values[GetParameterIndex(identifier)]);

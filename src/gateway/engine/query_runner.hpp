@@ -3,22 +3,13 @@
 
 #include "gateway/engine/session_parameters.hpp"
 #include "gateway/engine/transaction_block.hpp"
+#include "gateway/engine/type_inference.hpp"
 #include "gateway/statements/statement.hpp"
 
 namespace splitplan {
 
 /// The value of $n has the index n - 1.
 using ParameterValues = std::vector<duckdb::Value>;
-
-struct ResultColumns {
-    duckdb::vector<std::string> names;
-    duckdb::vector<duckdb::LogicalType> types;
-};
-
-struct QueryDescription {
-    std::vector<duckdb::LogicalType> parameter_types;  ///< SQLNULL where the statement implies no type.
-    std::optional<ResultColumns> columns;
-};
 
 /// Each execution binds its statement again, with constants for the parameters, as the extension would anyway.
 class QueryRunner {
@@ -27,8 +18,7 @@ public:
                 const SessionControl& control)
         : database_(database), parameters_(parameters), transaction_(transaction), control_(control) {}
 
-    /// `parameter_types` has SQLNULL for each type to infer.
-    QueryDescription DescribeQuery(const Statement& statement, std::vector<duckdb::LogicalType> parameter_types);
+    QueryDescription DescribeQuery(const Statement& statement, const std::vector<ParameterDescription>& parameters);
 
     /// Completes any statement but a SELECT. Unless `is_last_in_batch` is set, a write opens an implicit block.
     std::shared_ptr<ResultCursor> StartQuery(const Statement& statement, const ParameterValues& values,

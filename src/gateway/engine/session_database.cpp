@@ -59,6 +59,9 @@ SessionDatabase::SessionDatabase(const GatewayOptions& options, const std::strin
         result->ThrowError();
     }
     RunSql(std::format("ATTACH ':memory:' AS {}", kFilesCatalog));
+    if (options.files_directory.empty()) {
+        RunSql("SET GLOBAL splitplan_file_cache_bytes = 0");
+    }
     DisableUnsafeFunctions(*database_->instance);
     restricted_file_system.Restrict(options.files_directory, spill_directory);
     duckdb::DBConfig::GetConfig(GetContext()).options.lock_configuration = true;

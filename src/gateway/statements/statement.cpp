@@ -8,6 +8,7 @@
 #include <utf8proc_wrapper.hpp>
 
 #include "gateway/catalog/catalog_definitions.hpp"
+#include "gateway/catalog/query_rewrite.hpp"
 #include "gateway/engine/session_parameters.hpp"
 #include "gateway/protocol/sql_error.hpp"
 #include "gateway/statements/sql_tokens.hpp"
@@ -70,16 +71,9 @@ std::string ChooseCommandTag(Tokens tokens, duckdb::StatementType type) {
     return duckdb::StringUtil::Upper(tag);
 }
 
-Statement ParseDuckDbStatement(Tokens tokens) {
-    if (tokens.empty()) {
-        TokenReader(tokens).ThrowSyntaxError();
-    }
-    Statement statement{.command = QueryCommand{}};
-    statement.reads_catalog = std::ranges::any_of(tokens, [](const SqlToken& token) {
-        return token.Matches("information_schema") || IsCatalogRelation(token.text);
-    });
+std::shared_ptr<const duckdb::SQLStatement> ParseQuery(Tokens tokens, bool preserves_case) {
     duckdb::ParserOptions options;
-    options.preserve_identifier_case = !statement.reads_catalog;
+    options.preserve_identifier_case = preserves_case;
     duckdb::Parser parser(options);
     const std::string sql = RemoveCatalogQualifiers(tokens);
     try {
@@ -92,7 +86,19 @@ Statement ParseDuckDbStatement(Tokens tokens) {
     if (parser.statements.size() != 1) {
         TokenReader(tokens).ThrowSyntaxError();
     }
-    statement.query = std::move(parser.statements[0]);
+    return std::move(parser.statements[0]);
+}
+
+Statement ParseDuckDbStatement(Tokens tokens) {
+    Statement statement{.command = QueryCommand{}, .query = ParseQuery(tokens, /*preserves_case=*/true)};
+    const auto can_name_catalog = [](const SqlToken& token) {
+        const std::string name = token.GetValue();
+        return name == "information_schema" || IsCatalogRelation(name);
+    };
+    statement.reads_catalog = std::ranges::any_of(tokens, can_name_catalog) && ReadsCatalog(*statement.query);
+    if (statement.reads_catalog) {  // Drivers look the result's columns up by their lower-case names.
+        statement.query = ParseQuery(tokens, /*preserves_case=*/false);
+    }
     const duckdb::SQLStatement* query = statement.query.get();
     if (query->type == duckdb::StatementType::MULTI_STATEMENT) {
         query = query->Cast<duckdb::MultiStatement>().statements.back().get();
@@ -101,6 +107,7 @@ Statement ParseDuckDbStatement(Tokens tokens) {
         RequirePermittedStatement(*statement.query);
     }
     statement.tag = ChooseCommandTag(tokens, query->type);
+    statement.is_select = query->type == duckdb::StatementType::SELECT_STATEMENT;
     statement.can_return_rows =
         statement.tag == "SELECT" || statement.tag == "EXPLAIN" || statement.tag == "EXECUTE" ||
         std::ranges::any_of(tokens, [](const SqlToken& token) { return token.Matches("returning"); });
@@ -117,7 +124,7 @@ Statement ParseDuckDbStatement(Tokens tokens) {
 /// Returns `command` with the query of `tokens`, which must be a SELECT.
 Statement ParseNestedQuery(Tokens tokens, Command command, const std::string& tag) {
     Statement statement = ParseDuckDbStatement(tokens);
-    if (statement.tag != "SELECT") {
+    if (!statement.is_select) {
         throw SqlError(sqlstate::kFeatureNotSupported, "{} needs a SELECT, but has {}", tag, statement.tag);
     }
     statement.command = std::move(command);

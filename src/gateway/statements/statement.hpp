@@ -63,6 +63,7 @@ struct Statement {
     /// What DuckDB runs for a QueryCommand, DeclareCommand or CopyOutCommand.
     std::shared_ptr<const duckdb::SQLStatement> query;
     bool reads_catalog = false;    ///< Whether `query` names a view of pg_catalog or information_schema.
+    bool is_select = false;        ///< Whether `query` is a SELECT or a PIVOT.
     bool can_return_rows = false;  ///< If false, `query` does not.
     size_t parameter_count = 0;    ///< The highest n of a $n.
 };

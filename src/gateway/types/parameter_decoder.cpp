@@ -16,6 +16,17 @@ namespace {
 using duckdb::LogicalTypeId;
 using duckdb::Value;
 
+/// Returns the length of the suffix such as "+02" or " -03:30" of a date or time, or 0 if `text` is no such value.
+size_t GetZoneOffsetLength(std::string_view text) {
+    constexpr size_t kMaxTimeLength = 64;
+    static const std::regex kPattern(
+        R"((?:\d+-\d\d-\d\d(?= )|(?:\d+-\d\d-\d\d[ T])?\d\d:[\d:.]+)( ?[-+]\d\d(?::?\d\d){0,2}))");
+    std::cmatch match;
+    return text.size() <= kMaxTimeLength && std::regex_match(text.begin(), text.end(), match, kPattern)
+               ? match.length(1)
+               : 0;
+}
+
 Value DecodeHexBytes(std::string_view digits) {
     std::string bytes;
     for (; !digits.empty(); digits.remove_prefix(2)) {
@@ -231,14 +242,10 @@ std::vector<std::optional<std::string>> SplitArrayText(std::string_view text) {
     return elements;
 }
 
-size_t GetZoneOffsetLength(std::string_view text) {
-    constexpr size_t kMaxTimeLength = 64;
-    static const std::regex kPattern(
-        R"((?:\d+-\d\d-\d\d(?= )|(?:\d+-\d\d-\d\d[ T])?\d\d:[\d:.]+)( ?[-+]\d\d(?::?\d\d){0,2}))");
-    std::cmatch match;
-    return text.size() <= kMaxTimeLength && std::regex_match(text.begin(), text.end(), match, kPattern)
-               ? match.length(1)
-               : 0;
+bool IsReadCorrectlyAsLiteral(std::string_view text) {
+    const bool is_number = !text.empty() && text.find_first_not_of("0123456789+-.eE ") == std::string_view::npos;
+    return !is_number && !text.starts_with("\\x") && !text.starts_with('{') && !text.ends_with(" BC") &&
+           GetZoneOffsetLength(text) == 0;
 }
 
 }  // namespace splitplan

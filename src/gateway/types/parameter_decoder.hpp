@@ -19,7 +19,9 @@ duckdb::Value DecodeParameter(duckdb::ClientContext& context, ColumnType type, b
 /// Returns the elements of a one-dimensional array such as {a,"b c",NULL}.
 std::vector<std::optional<std::string>> SplitArrayText(std::string_view text);
 
-/// Returns the length of the suffix such as "+02" or " -03:30" of a date or time, or 0 if `text` is no such value.
-size_t GetZoneOffsetLength(std::string_view text);
+/// Returns false if the type of a parameter without one must be inferred. As a literal, DuckDB would round a fraction
+/// to the scale of a column, find no overload for a product, apply a zone offset to a TIMESTAMP, and misread an array
+/// or a bytea.
+bool IsReadCorrectlyAsLiteral(std::string_view text);
 
 }  // namespace splitplan

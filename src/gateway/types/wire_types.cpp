@@ -30,7 +30,7 @@ constexpr auto kWireTypes = std::to_array<WireType>({
     {1184, 1185, "timestamptz", "timestamp with time zone", 8, 'D', TypeId::TIMESTAMP_TZ},
     {1186, 1187, "interval", "interval", 16, 'T', TypeId::INTERVAL},
     {1266, 1270, "timetz", "time with time zone", 12, 'D', TypeId::TIME_TZ},
-    {1700, 1231, "numeric", "numeric", -1, 'N', TypeId::DECIMAL},
+    {kNumericOid, 1231, "numeric", "numeric", -1, 'N', TypeId::DECIMAL},
     {2950, 2951, "uuid", "uuid", 16, 'U', TypeId::UUID},
     {kJsonbOid, 3807, "jsonb", "jsonb", -1, 'U', TypeId::VARCHAR},
 });

@@ -21,6 +21,7 @@ struct WireType {
 inline constexpr uint32_t kTextOid = 25;
 inline constexpr uint32_t kOidOid = 26;
 inline constexpr uint32_t kJsonOid = 114;
+inline constexpr uint32_t kNumericOid = 1700;
 inline constexpr uint32_t kJsonbOid = 3802;
 
 /// The binary formats count from 2000-01-01.
