@@ -164,6 +164,7 @@ void Session::DescribeStatement(PreparedStatement& prepared) {
                fetch != nullptr && !fetch->is_move) {
         prepared.columns = GetDeclaredCursor(fetch->cursor_name)->columns;
     }
+    std::ranges::replace(prepared.parameter_oids, 0U, kTextOid);
     writer_.WriteMessage(BackendMessage::kParameterDescription, [&](std::string& output) {
         AppendInteger(static_cast<uint16_t>(prepared.parameter_oids.size()), output);
         for (const uint32_t oid : prepared.parameter_oids) {

@@ -91,6 +91,12 @@ Session::Tag Session::RunCommand(const SetCommand& command, const Execution& exe
     database_.AcquireConnection();  // A running query can read the parameters.
     if (command.name.empty()) {
         parameters_.RestoreDefaults();
+    } else if (command.has_parameter) {
+        const ParameterValues& values = execution.portal.values;
+        if (values.empty() || values[0].IsNull()) {
+            throw SqlError(sqlstate::kInvalidParameterValue, "SET {} needs a value for $1", command.name);
+        }
+        parameters_.SetValue(command.name, values[0].ToString(), command.is_local);
     } else {
         parameters_.SetValue(command.name, command.value, command.is_local);
     }

@@ -1,5 +1,6 @@
 import java.math.BigDecimal;
 import java.sql.*;
+import java.util.Arrays;
 import java.util.Locale;
 
 /** Prints what pgJDBC reports, one labelled row a line. Arguments: URL, password, main query, its start time. */
@@ -42,6 +43,17 @@ public class JdbcClient {
             echo.setBigDecimal(1, new BigDecimal("12345678901234567890.123456789"));
             echo.setDate(2, Date.valueOf("2026-01-31"));
             printRows("echo", echo.executeQuery(), "amount", "is_equal");
+
+            connection.createStatement().execute("CREATE TABLE notes (id INTEGER, note TEXT)");
+            PreparedStatement insertion = connection.prepareStatement("INSERT INTO notes VALUES (?, ?)");
+            for (int index = 0; index < 3; index++) {
+                insertion.setInt(1, index);
+                insertion.setString(2, "note");
+                insertion.addBatch();
+            }
+            System.out.println("written|" + Arrays.toString(insertion.executeBatch()));
+            System.out.println("written|" + connection.createStatement().executeUpdate("DELETE FROM notes WHERE id > 0"));
+            connection.createStatement().execute("DROP TABLE notes");
 
             connection.setAutoCommit(false);
             connection.setReadOnly(true);

@@ -80,6 +80,7 @@ def test_jdbc_browses_and_runs_main_query(gateway):
         "keywords": ["true"],
         "main": format_main_result() * 7,
         "echo": ["12345678901234567890.123456789|t"],
+        "written": ["[1, 1, 1]", "2"],
         "nested": ["7"],
         "sum": [str(sum(range(200000)))],
     }

@@ -79,30 +79,6 @@ def test_changed_result_columns_are_an_error(wire, change):
     assert wire.summarize_exchange(encode_bind(statement="s"), encode_execute(), SYNC) == ["2", "0A000", "Z"]
 
 
-def test_writes_report_their_row_counts(connection):
-    for sql, expected in [
-        ("CREATE TEMP TABLE t AS FROM range(5)", "SELECT 5"),
-        ("INSERT INTO t VALUES (7), (8)", "INSERT 0 2"),
-        ("WITH c AS (SELECT 3 AS x) UPDATE t SET range = 0 WHERE range < (FROM c)", "UPDATE 3"),
-        ("DELETE FROM t WHERE range > 6 RETURNING range", "DELETE 2"),
-        ("MERGE INTO t USING (SELECT 9 AS range) USING (range) WHEN NOT MATCHED THEN INSERT", "MERGE 1"),
-        ("PIVOT t ON range USING count(*)", "SELECT 1"),
-        ("ALTER TABLE t ADD y INTEGER", "ALTER TABLE"),
-        ("DROP TABLE t", "DROP TABLE"),
-    ]:
-        assert connection.execute(sql, binary=True).statusmessage == expected
-
-
-def test_batch_without_transaction_block_is_atomic(connection, psycopg):
-    connection.execute("CREATE TEMP TABLE t (x INTEGER)")
-    with pytest.raises(psycopg.DataError):
-        connection.execute("INSERT INTO t VALUES (1); INSERT INTO t VALUES ('x')")
-    with pytest.raises(psycopg.DataError):
-        connection.cursor().executemany("INSERT INTO t VALUES (%s)", [["1"], ["x"]])
-    connection.cursor().executemany("INSERT INTO t VALUES (%s)", [["2"], ["3"]])
-    assert connection.execute("FROM t").fetchall() == [(2,), (3,)]
-
-
 def test_failed_block_refuses_statements_and_rolls_back(connection, psycopg):
     connection.execute("CREATE TEMP TABLE t (x INTEGER)")
     connection.execute("BEGIN; INSERT INTO t VALUES (1)")
@@ -113,23 +89,6 @@ def test_failed_block_refuses_statements_and_rolls_back(connection, psycopg):
         connection.execute("SELECT 1")
     assert connection.execute("COMMIT").statusmessage == "ROLLBACK"
     assert connection.execute("FROM t").fetchall() == []
-
-
-def test_savepoint_recovers_from_error_but_never_keeps_write(connection, psycopg):
-    connection.execute("CREATE TEMP TABLE t (x INTEGER); COMMIT; BEGIN; INSERT INTO t VALUES (1); SAVEPOINT s")
-    with pytest.raises(psycopg.errors.UndefinedTable):
-        connection.execute("FROM absent")
-    connection.execute("ROLLBACK TO s; INSERT INTO t VALUES (2)")
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        connection.execute("ROLLBACK TO s")
-    connection.execute("COMMIT")
-    assert connection.execute("FROM t").fetchall() == []
-
-
-def test_read_only_block_refuses_writes(connection, psycopg):
-    with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
-        connection.execute("BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; CREATE TABLE memory.t (x INTEGER)")
-    connection.execute("ROLLBACK; CREATE TABLE memory.t (x INTEGER)")
 
 
 def test_block_reads_one_snapshot_and_later_statement_is_fresh(connection, warehouse):

@@ -6,6 +6,7 @@
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/query_node/list.hpp>
 #include <duckdb/parser/statement/list.hpp>
+#include <duckdb/parser/statement/merge_into_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
 
 #include <map>
@@ -84,6 +85,12 @@ public:
         } else if (auto* deletion = dynamic_cast<duckdb::DeleteStatement*>(&statement)) {
             RewriteTable(*deletion->table);
             RewriteIfPresent(deletion->condition);
+        } else if (auto* merge = dynamic_cast<duckdb::MergeIntoStatement*>(&statement)) {
+            RewriteTable(*merge->target);
+        } else if (auto* drop = dynamic_cast<duckdb::DropStatement*>(&statement)) {
+            RemoveDatabaseName(drop->info->catalog, drop->info->schema);
+        } else if (auto* alter = dynamic_cast<duckdb::AlterStatement*>(&statement)) {
+            RemoveDatabaseName(alter->info->catalog, alter->info->schema);
         } else if (auto* create = dynamic_cast<duckdb::CreateStatement*>(&statement)) {
             RemoveDatabaseName(create->info->catalog, create->info->schema);
             if (auto* table = dynamic_cast<duckdb::CreateTableInfo*>(create->info.get())) {

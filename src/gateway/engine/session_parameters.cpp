@@ -200,7 +200,11 @@ void SessionParameters::SetValue(const std::string& name, std::optional<std::str
     if (!value && defaults_.contains(name)) {
         value = defaults_.at(name);
     }
-    const auto previous_value = values_.contains(name) ? std::optional(values_.at(name)) : std::nullopt;
+    auto previous_value = values_.contains(name) ? std::optional(values_.at(name)) : std::nullopt;
+    if (const auto* definition = FindParameterDefinition(name);
+        definition != nullptr && definition->kind == ParameterKind::kSetting) {
+        previous_value = FindValue(name);  // USE changes search_path, and a commit resets splitplan_batch_id.
+    }
     ApplyValue(name, value);
     if (is_local) {
         values_before_local_.emplace(name, previous_value);

@@ -194,7 +194,13 @@ SetCommand ReadSetCommand(TokenReader& reader) {
     const bool is_local = reader.TryRead("local");
     SetCommand command{.name = ReadParameterName(reader), .is_local = is_local};
     reader.TryReadAny({"=", "to"});
-    if (!reader.TryReadAny({"default", "local"})) {
+    command.has_parameter = reader.TryRead("$1");
+    if (!command.has_parameter && !reader.TryReadAny({"default", "local"})) {
+        if (std::ranges::any_of(reader.GetRemainder(), [](const SqlToken& token) {
+                return token.text.starts_with('$') || token.text.starts_with('?');
+            })) {
+            reader.ThrowSyntaxError();
+        }
         command.value = "";
         do {  // A list of words, strings and signed numbers.
             *command.value += command.value->empty() ? "" : ", ";
@@ -213,7 +219,8 @@ std::optional<Statement> TryReadParameterCommand(TokenReader& reader) {
         return std::nullopt;
     }
     if (reader.TryRead("set")) {
-        return Statement{ReadSetCommand(reader), "SET"};
+        const SetCommand command = ReadSetCommand(reader);
+        return Statement{.command = command, .tag = "SET", .parameter_count = command.has_parameter ? 1U : 0U};
     }
     if (reader.TryRead("reset")) {
         reader.TryReadAny({"session", "global"});

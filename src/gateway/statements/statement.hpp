@@ -27,6 +27,7 @@ struct SetCommand {
     std::string name;                  ///< Empty for RESET ALL.
     std::optional<std::string> value;  ///< nullopt restores the default.
     bool is_local = false;
+    bool has_parameter = false;  ///< Whether the value is that of $1.
 };
 struct DeclareCommand {
     std::string cursor_name;
