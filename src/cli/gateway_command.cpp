@@ -40,6 +40,8 @@ GatewayOptions ResolveGatewayOptions(const GatewayArguments& arguments) {
                         "--files serves only the user who starts the gateway; set SPLITPLAN_TOKEN or pass --profile");
         }
         options.owner_token = client.token;
+    } else if (options.connection_memory_bytes == 0) {
+        options.connection_memory_bytes = uint64_t{2} << 30;
     }
     options.host = address.host;
     options.port = address.port;
@@ -74,8 +76,9 @@ void AddGatewayCommand(CLI::App& app) {
         ->check(CLI::Range(1, 100'000))
         ->capture_default_str();
     command
-        .add_option("--connection-memory", options.connection_memory_bytes,
-                    "Memory of each connection's queries, beyond which they spill (default: 2GiB)")
+        .add_option(
+            "--connection-memory", options.connection_memory_bytes,
+            "Memory of each connection's queries, beyond which they spill (default: 2GiB, or 80% of RAM with --files)")
         ->transform(CLI::AsSizeValue(false))
         ->check(CLI::Range(uint64_t{32} << 20, uint64_t{1} << 50));
     AddClientFlags(command, arguments->client);

@@ -21,7 +21,7 @@ struct GatewayOptions {
     std::string ca_file;
     std::string extension_path;
     uint32_t max_connection_count = 1000;
-    uint64_t connection_memory_bytes = 2ULL << 30;
+    uint64_t connection_memory_bytes = 0;  ///< 0 selects DuckDB's default.
 };
 
 #define SPLITPLAN_DEFINE_GATEWAY_OPTIONS_JSON                                                                   \

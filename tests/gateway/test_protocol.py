@@ -224,6 +224,11 @@ def test_malformed_message_is_refused_without_its_body(gateway, logs_in, message
         assert client.summarize_exchange(message) == expected
 
 
+def test_statement_with_too_many_ctes_is_refused(connection, psycopg):
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        connection.execute("WITH " + ", ".join(f"c{index} AS (SELECT 1)" for index in range(1001)) + " SELECT 1")
+
+
 def test_random_message_sequences_leave_session_usable(wire):
     generator = random.Random(1)
     statements = ["BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT s", "ROLLBACK TO s", "", "FROM range(5000)", "FROM absent"]

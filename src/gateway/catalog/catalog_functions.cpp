@@ -181,6 +181,7 @@ std::vector<CatalogRow> ListSchemaRows(duckdb::ClientContext& context, const Row
         names.insert(GetSchemaName(*schema));
     }
     std::vector<CatalogRow> rows;
+    rows.reserve(names.size());
     OidAllocator oids;
     for (const std::string& name : names) {
         rows.push_back({duckdb::Value::BIGINT(oids.AllocateOid(name)), name});

@@ -9,7 +9,7 @@ namespace splitplan {
 ResultCursor::ResultCursor(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::QueryResult> result)
     : context_(context), result_(std::move(result)) {}
 
-ResultCursor::~ResultCursor() {
+ResultCursor::~ResultCursor() {  // NOLINT(bugprone-exception-escape): DuckDB returns the errors of its cleanup.
     if (result_->type == duckdb::QueryResultType::STREAM_RESULT &&
         result_->Cast<duckdb::StreamQueryResult>().IsOpen()) {
         context_.CancelTransaction();  // Despite its name, it leaves a BEGIN block open.
@@ -22,7 +22,8 @@ duckdb::unique_ptr<duckdb::DataChunk> ResultCursor::FetchRows(uint64_t max_row_c
     }
     if (!chunk_ || chunk_offset_ == chunk_->size()) {
         chunk_offset_ = 0;
-        if (!(chunk_ = FetchChunk()) || chunk_->size() <= max_row_count) {
+        chunk_ = FetchChunk();
+        if (!chunk_ || chunk_->size() <= max_row_count) {
             return std::move(chunk_);
         }
     }

@@ -6,7 +6,6 @@
 #include <duckdb/parser/keyword_helper.hpp>
 
 #include <format>
-#include <thread>
 
 #include "gateway/engine/restricted_file_system.hpp"
 
@@ -40,8 +39,14 @@ SessionDatabase::SessionDatabase(const GatewayOptions& options, const std::strin
     config.options.allow_unsigned_extensions = true;
     config.options.autoinstall_known_extensions = false;
     config.options.autoload_known_extensions = false;
-    config.options.maximum_threads = config.options.external_threads = config.GetSystemMaxThreads(*config.file_system);
-    config.options.maximum_memory = options.connection_memory_bytes;
+    config.options.maximum_threads = config.GetSystemMaxThreads(*config.file_system);
+    if (options.connection_memory_bytes > 0) {
+        constexpr uint64_t kBytesPerThread = 512 << 20;  // With 64 MiB each, an aggregate fails instead of spilling.
+        config.options.maximum_memory = options.connection_memory_bytes;
+        config.options.maximum_threads =
+            std::clamp<uint64_t>(options.connection_memory_bytes / kBytesPerThread, 1, config.options.maximum_threads);
+    }
+    config.options.external_threads = config.options.maximum_threads;
     config.options.temporary_directory = spill_directory;
     database_ = std::make_unique<duckdb::DuckDB>(nullptr, &config);
     connection_ = std::make_unique<duckdb::Connection>(*database_);

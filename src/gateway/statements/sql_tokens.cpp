@@ -40,9 +40,10 @@ std::string SqlToken::GetValue(bool keeps_case) const {
     }
     std::string value;
     for (size_t offset = 1; offset + 1 < quoted.size(); ++offset) {
-        if (quoted[offset] == quoted[0] && quoted[++offset] != quoted[0]) {
+        if (quoted[offset] == quoted[0] && quoted[offset + 1] != quoted[0]) {
             break;
         }
+        offset += quoted[offset] == quoted[0] ? 1 : 0;
         const bool is_escape = has_escapes && quoted[offset] == '\\';
         const char character = quoted[is_escape ? ++offset : offset];
         value += is_escape && character == 't' ? '\t' : is_escape && character == 'n' ? '\n' : character;
@@ -74,9 +75,10 @@ std::string_view GetTokenRangeText(std::span<const SqlToken> tokens) {
 bool TokenReader::TryRead(std::string_view words) {
     size_t count = 0;
     for (const auto word : std::views::split(words, ' ')) {
-        if (count == tokens_.size() || !tokens_[count++].Matches({word.begin(), word.end()})) {
+        if (count == tokens_.size() || !tokens_[count].Matches({word.begin(), word.end()})) {
             return false;
         }
+        ++count;
     }
     tokens_ = tokens_.subspan(count);
     return true;

@@ -71,7 +71,24 @@ std::string ChooseCommandTag(Tokens tokens, duckdb::StatementType type) {
     return duckdb::StringUtil::Upper(tag);
 }
 
+/// The memory of DuckDB's parser is quadratic in the number of CTEs, and outside the connection's limit.
+void RequireCteLimit(Tokens tokens) {
+    constexpr size_t kMaxCteCount = 1000;
+    size_t cte_count = 0;
+    for (size_t index = 1; index < tokens.size(); ++index) {
+        cte_count +=
+            tokens[index].Matches("(") && (tokens[index - 1].Matches("as") || tokens[index - 1].Matches("materialized"))
+                ? 1
+                : 0;
+    }
+    if (cte_count > kMaxCteCount) {
+        throw SqlError(sqlstate::kProgramLimitExceeded, "the statement has {} CTEs; the limit is {}", cte_count,
+                       kMaxCteCount);
+    }
+}
+
 std::shared_ptr<const duckdb::SQLStatement> ParseQuery(Tokens tokens, bool preserves_case) {
+    RequireCteLimit(tokens);
     duckdb::ParserOptions options;
     options.preserve_identifier_case = preserves_case;
     duckdb::Parser parser(options);
