@@ -49,7 +49,8 @@ def measure_latency(python_client: Any, connection: Any, sql: str) -> dict[str, 
     functions = {
         "python": lambda: python_client.execute(sql, [3000]).fetchall(),
         "psycopg": lambda: connection.execute(sql.replace("?", "%s"), [3000]).fetchall(),
-        "psycopg_untyped": lambda: connection.execute(sql.replace("?", "%s"), ["3000"]).fetchall(),
+        "untyped_integer": lambda: connection.execute(sql.replace("?", "%s"), ["3000"], prepare=False).fetchall(),
+        "untyped_fraction": lambda: connection.execute(sql.replace("?", "%s"), ["3000.0"], prepare=False).fetchall(),
     }
     if sorted(functions["python"]()) != sorted(functions["psycopg"]()):
         raise RuntimeError(f"the clients disagree on sql={sql}")
@@ -102,6 +103,7 @@ def measure_connections(gateway: Gateway, connection_count: int) -> dict[str, ob
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--connections", type=int, default=400)
+    parser.add_argument("--only-latency", action="store_true")
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory,
@@ -116,6 +118,8 @@ def main() -> None:
             python_client = cluster.connect_client(uses_result_cache=True)
             for name, sql in SMALL_QUERIES.items():
                 print(name, json.dumps(measure_latency(python_client, connection, sql)), flush=True)
+            if arguments.only_latency:
+                return
             print("rows_per_second", json.dumps(measure_throughput(python_client, connection)), flush=True)
         with run_gateway(cluster, "--files", directory) as gateway:
             print("connections", json.dumps(measure_connections(gateway, arguments.connections)))

@@ -42,26 +42,34 @@ std::vector<ParameterDescription> DescribeParameterOids(const std::vector<uint32
 }
 
 ParameterValues BindParameters(QueryRunner& runner, duckdb::ClientContext& context, const Statement& statement,
-                               const std::vector<uint32_t>& oids, const BindMessage& message) {
+                               const std::vector<uint32_t>& oids, const BindMessage& message,
+                               InferredTypes& inferred_types) {
     if (message.parameters.size() != oids.size()) {
         throw SqlError(sqlstate::kProtocolViolation, "Bind has {} parameters, but prepared statement \"{}\" has {}",
                        message.parameters.size(), message.statement_name, oids.size());
     }
     std::vector<ParameterDescription> parameters(oids.size());
+    bool needs_inference = false;
     for (size_t index = 0; index < oids.size(); ++index) {
         const auto& bytes = message.parameters[index];
         if (oids[index] != 0 || !bytes || !statement.query ||
-            (!message.parameter_formats.IsBinary(index) && IsReadCorrectlyAsLiteral(*bytes))) {
+            (!message.parameter_formats.IsBinary(index) &&
+             IsReadCorrectlyAsLiteral(*bytes, statement.has_parameter_arithmetic))) {
             parameters[index].value = DecodeMessageParameter(context, message, index, FindColumnType(oids[index]));
+        } else if (inferred_types.contains(index)) {
+            parameters[index].type = inferred_types.at(index);
+        } else {
+            needs_inference = true;
         }
     }
-    if (std::ranges::any_of(parameters, [](const auto& parameter) { return !parameter.value; })) {
+    if (needs_inference) {
         parameters = runner.DescribeQuery(statement, parameters).parameters;
     }
     ParameterValues values;
     for (size_t index = 0; index < oids.size(); ++index) {
         auto& [type, value] = parameters[index];
         if (!value) {
+            inferred_types[index] = type;
             const bool is_binary = message.parameter_formats.IsBinary(index);
             value = DecodeMessageParameter(
                 context, message, index,

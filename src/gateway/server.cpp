@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kSupervisionInterval{10};
 constexpr std::chrono::milliseconds kIdleInterval{250};
-constexpr std::chrono::seconds kPasswordTimeout{10};
+constexpr std::chrono::seconds kPasswordTimeout{30};
 /// Leaves capacity for cancellation requests when --max-connections is reached.
 constexpr size_t kExtraConnectionCount = 256;
 

@@ -1,8 +1,6 @@
 // The messages of a Session. session_commands.cpp has its commands.
 #include "gateway/session.hpp"
 
-#include "gateway/parameter_binding.hpp"
-
 namespace splitplan {
 namespace {
 
@@ -112,12 +110,13 @@ void Session::Handle(const BindMessage& message) {
     }
     const auto prepared = GetStatement(message.statement_name);
     RequireUsableTransaction(prepared->statement);
-    AddPortal(message.portal_name, std::make_shared<Portal>(Portal{
-                                       .prepared = prepared,
-                                       .values = BindParameters(runner_, database_.GetContext(), prepared->statement,
-                                                                prepared->parameter_oids, message),
-                                       .formats = message.result_formats,
-                                       .columns = prepared->columns}));
+    AddPortal(message.portal_name,
+              std::make_shared<Portal>(
+                  Portal{.prepared = prepared,
+                         .values = BindParameters(runner_, database_.GetContext(), prepared->statement,
+                                                  prepared->parameter_oids, message, prepared->inferred_types),
+                         .formats = message.result_formats,
+                         .columns = prepared->columns}));
     writer_.WriteMessage(BackendMessage::kBindComplete);
 }
 

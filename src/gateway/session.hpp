@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "gateway/parameter_binding.hpp"
 #include "gateway/row_writer.hpp"
 
 namespace splitplan {
@@ -22,6 +23,7 @@ private:
         Statement statement;
         std::vector<uint32_t> parameter_oids;  ///< 0 until the client states the type or has been told it.
         std::optional<ResultColumns> columns;  ///< What the client has last been told.
+        InferredTypes inferred_types;
     };
 
     struct Portal {

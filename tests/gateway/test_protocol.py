@@ -30,6 +30,13 @@ def wire(gateway):
         yield client
 
 
+@pytest.fixture(scope="module")
+def gateway(warehouse, files_directory):
+    """Its user is a reader, for whom splitplan_queries() lists no background work."""
+    with run_gateway(warehouse, "--files", files_directory, SPLITPLAN_TOKEN=warehouse.create_token("ann")) as process:
+        yield process
+
+
 def count_running_queries(connection):
     return connection.execute("SELECT count(*) FROM splitplan_queries()").fetchone()[0]
 
@@ -226,7 +233,7 @@ def test_malformed_message_is_refused_without_its_body(gateway, logs_in, message
 
 def test_statement_with_too_many_ctes_is_refused(connection, psycopg):
     with pytest.raises(psycopg.errors.ProgramLimitExceeded):
-        connection.execute("WITH " + ", ".join(f"c{index} AS (SELECT 1)" for index in range(1001)) + " SELECT 1")
+        connection.execute("WITH " + ", ".join(f"c{index} AS (SELECT 1)" for index in range(501)) + " SELECT 1")
 
 
 def test_random_message_sequences_leave_session_usable(wire):

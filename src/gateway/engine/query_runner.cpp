@@ -12,16 +12,13 @@ QueryDescription QueryRunner::DescribeQuery(const Statement& statement,
         return {.parameters = parameters};
     }
     const auto query = ExpandStatement(statement, {});
-    // Unlike InferTypes, Prepare lets the extension refresh its schemas. But the extension erases the parameters'
-    // types.
-    const auto prepared = database_.AcquireConnection().Prepare(query->Copy());
-    // With the types of its parameters, a statement can bind although it does not without them.
-    if (prepared->HasError() &&
-        (query->named_param_map.empty() || prepared->GetErrorObject().Type() != duckdb::ExceptionType::BINDER)) {
-        prepared->GetErrorObject().Throw();
-    }
+    // The extension erases the types of a prepared statement's parameters.
     if (!query->named_param_map.empty()) {
-        return InferTypes(database_.GetContext(), *query, parameters);
+        return InferTypes(*database_.AcquireConnection().context, *query, parameters);
+    }
+    const auto prepared = database_.AcquireConnection().Prepare(query->Copy());
+    if (prepared->HasError()) {
+        prepared->GetErrorObject().Throw();
     }
     QueryDescription description{.parameters = parameters};
     if (prepared->GetStatementProperties().return_type == duckdb::StatementReturnType::QUERY_RESULT) {

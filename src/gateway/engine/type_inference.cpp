@@ -31,17 +31,7 @@ void BindQuery(duckdb::ClientContext& context, const duckdb::SQLStatement& query
                 identifier, value.DefaultTryCastAs(parameter.type) ? value : duckdb::Value(parameter.type));
         }
     }
-    std::exception_ptr error;
-    context.RunFunctionInTransaction([&] {
-        try {
-            planner.CreatePlan(query.Copy());
-        } catch (const std::exception&) {
-            error = std::current_exception();  // An error that only the sample causes must not abort a transaction.
-        }
-    });
-    if (error) {
-        std::rethrow_exception(error);
-    }
+    planner.CreatePlan(query.Copy());
     for (const auto& [identifier, parameter] : planner.value_map) {
         if (IsResolvedType(parameter->return_type)) {
             description.parameters.at(GetParameterIndex(identifier)).type = parameter->return_type;
@@ -102,11 +92,13 @@ QueryDescription InferTypes(duckdb::ClientContext& context, const duckdb::SQLSta
                             const std::vector<ParameterDescription>& parameters) {
     QueryDescription description;
     // A call with a NULL constant can lose its type, but a function such as date_part refuses most other constants.
-    TryEachCandidate(context, {duckdb::Value("1"), duckdb::Value(duckdb::LogicalType::VARCHAR)},
-                     [&](const duckdb::Value& sample) {
-                         description = {.parameters = parameters};
-                         InferTypesWithSample(context, query, sample, description);
-                     });
+    const auto samples = {duckdb::Value("1"), duckdb::Value(duckdb::LogicalType::VARCHAR)};
+    context.RunFunctionInTransaction([&] {  // Fetches the current schemas once for all attempts.
+        TryEachCandidate(context, samples, [&](const duckdb::Value& sample) {
+            description = {.parameters = parameters};
+            InferTypesWithSample(context, query, sample, description);
+        });
+    });
     return description;
 }
 

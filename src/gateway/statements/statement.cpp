@@ -73,7 +73,7 @@ std::string ChooseCommandTag(Tokens tokens, duckdb::StatementType type) {
 
 /// The memory of DuckDB's parser is quadratic in the number of CTEs, and outside the connection's limit.
 void RequireCteLimit(Tokens tokens) {
-    constexpr size_t kMaxCteCount = 1000;
+    constexpr size_t kMaxCteCount = 500;
     size_t cte_count = 0;
     for (size_t index = 1; index < tokens.size(); ++index) {
         cte_count +=
@@ -128,6 +128,14 @@ Statement ParseDuckDbStatement(Tokens tokens) {
     statement.can_return_rows =
         statement.tag == "SELECT" || statement.tag == "EXPLAIN" || statement.tag == "EXECUTE" ||
         std::ranges::any_of(tokens, [](const SqlToken& token) { return token.Matches("returning"); });
+    statement.has_parameter_arithmetic =
+        std::ranges::adjacent_find(tokens, [](const SqlToken& left, const SqlToken& right) {
+            const auto is_operator = [](const SqlToken& token) {
+                return token.text.find_first_not_of("+-*/%") == std::string_view::npos;
+            };
+            return (left.text.starts_with('$') && is_operator(right)) ||
+                   (is_operator(left) && right.text.starts_with('$'));
+        }) != tokens.end();
     for (const auto& [identifier, index] : query->named_param_map) {
         const auto number = TryParseCount(identifier);
         if (!number || *number == 0 || *number > UINT16_MAX) {

@@ -63,10 +63,11 @@ struct Statement {
     std::string tag;  ///< That of CommandComplete, without a row count.
     /// What DuckDB runs for a QueryCommand, DeclareCommand or CopyOutCommand.
     std::shared_ptr<const duckdb::SQLStatement> query;
-    bool reads_catalog = false;    ///< Whether `query` names a view of pg_catalog or information_schema.
-    bool is_select = false;        ///< Whether `query` is a SELECT or a PIVOT.
-    bool can_return_rows = false;  ///< If false, `query` does not.
-    size_t parameter_count = 0;    ///< The highest n of a $n.
+    bool reads_catalog = false;             ///< Whether `query` names a view of pg_catalog or information_schema.
+    bool is_select = false;                 ///< Whether `query` is a SELECT or a PIVOT.
+    bool can_return_rows = false;           ///< If false, `query` does not.
+    bool has_parameter_arithmetic = false;  ///< Whether a $n is an operand of + - * / or %.
+    size_t parameter_count = 0;             ///< The highest n of a $n.
 };
 
 /// Omits empty statements. Throws the first syntax error, or the refusal of a statement that the gateway never runs.

@@ -242,8 +242,9 @@ std::vector<std::optional<std::string>> SplitArrayText(std::string_view text) {
     return elements;
 }
 
-bool IsReadCorrectlyAsLiteral(std::string_view text) {
-    const bool is_number = !text.empty() && text.find_first_not_of("0123456789+-.eE ") == std::string_view::npos;
+bool IsReadCorrectlyAsLiteral(std::string_view text, bool is_operand) {
+    const bool is_number = text.find_first_not_of("0123456789+-.eE ") == std::string_view::npos &&
+                           text.find_first_of(is_operand ? "0123456789" : ".eE") != std::string_view::npos;
     return !is_number && !text.starts_with("\\x") && !text.starts_with('{') && !text.ends_with(" BC") &&
            GetZoneOffsetLength(text) == 0;
 }

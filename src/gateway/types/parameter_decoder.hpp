@@ -20,8 +20,8 @@ duckdb::Value DecodeParameter(duckdb::ClientContext& context, ColumnType type, b
 std::vector<std::optional<std::string>> SplitArrayText(std::string_view text);
 
 /// Returns false if the type of a parameter without one must be inferred. As a literal, DuckDB would round a fraction
-/// to the scale of a column, find no overload for a product, apply a zone offset to a TIMESTAMP, and misread an array
-/// or a bytea.
-bool IsReadCorrectlyAsLiteral(std::string_view text);
+/// to the scale of a column, apply a zone offset to a TIMESTAMP, misread an array or a bytea, and find no overload for
+/// the operand of an arithmetic operator.
+bool IsReadCorrectlyAsLiteral(std::string_view text, bool is_operand);
 
 }  // namespace splitplan
