@@ -139,7 +139,7 @@ TEST(RetryBudgetTest, EndsATaskAfterTwoSlowFailuresButNotAfterQuickOnes) {
 
 TEST(RetryBudgetTest, HedgesTheLastAttemptOnTheWorkersWhosePartsHaveFinished) {
     const SchedulerTime start_time(1h);
-    const auto descriptions = std::make_shared<std::vector<NodeDescription>>(
+    auto descriptions = std::make_shared<std::vector<NodeDescription>>(
         std::vector<NodeDescription>{{.name = "failed"}, {.name = "cut-off"}, {.name = "healthy"}});
     WorkerPool pool({.get_membership = [&] { return descriptions; }}, start_time);
     const WorkerList workers = *pool.ListRegisteredWorkers();
