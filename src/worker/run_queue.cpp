@@ -261,15 +261,23 @@ void RunQueue::AddService(Group& group, std::chrono::nanoseconds service) {
 }
 
 double RunQueue::GetShare(LaneIndex lane) const {
+    const auto& groups = lanes_[lane].groups;
+    const auto group_count = static_cast<double>(groups.size());
     switch (lane) {
+        case kOldestLargeLane:
+            // The whole share could cover the demand of small deferred queries, and a queue would form among the
+            // others.
+            return options_.oldest_share *
+                   (groups.empty()
+                        ? 1
+                        : std::clamp(Seconds(groups.begin()->second->size) / kLargeSize, 1 / group_count, 1.0));
         case kMaintenanceLane:
             return options_.maintenance_share;
         case kUrgentLane:
             return options_.urgent_share;
         case kRoutineLane:
             // The minimum repays the debt of an empty lane.
-            return std::clamp(static_cast<double>(lanes_[lane].groups.size()) /
-                                  static_cast<double>(std::max<size_t>(user_counts_.size(), 1)),
+            return std::clamp(group_count / static_cast<double>(std::max<size_t>(user_counts_.size(), 1)),
                               options_.oldest_share, options_.max_routine_share);
         default:
             return options_.oldest_share;

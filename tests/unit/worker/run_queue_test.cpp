@@ -225,6 +225,15 @@ TEST_F(RunQueueTest, GivesMaintenanceItsShareBesideOnlyLongQueries) {
     EXPECT_NEAR(slice_count, 1000 * options_.maintenance_share, 5);
 }
 
+TEST_F(RunQueueTest, BacklogOfSmallDeferredQueriesGetsASmallerShare) {
+    AddQuery("oldest", {.expected_service = 200ms, .is_deferred = true});
+    EXPECT_NEAR(MeasureShares(2ms)["oldest"], options_.oldest_share, 0.005);
+    for (int index = 0; index < 20; ++index) {
+        AddQuery("backlog" + std::to_string(index), {.expected_service = 200ms, .is_deferred = true});
+    }
+    EXPECT_NEAR(MeasureShares(2ms)["oldest"], options_.oldest_share / 5, 0.005);
+}
+
 TEST_P(RunQueueShareTest, GivesAnUrgentBuildHalfOfTheTime) {
     AddQuery("long", {.expected_service = 2s});
     AddQuery("urgent", {.is_background = true, .is_urgent = true});
