@@ -24,17 +24,21 @@ std::optional<AdmissionController::Ticket> AdmissionController::AddQuery(std::st
                                                                          std::function<void()> start_query,
                                                                          SchedulerTime now) {
     // A user can have at most as many entries as remain free, so each one leaves room for the next.
-    const size_t user_waiting_count = std::ranges::count(waiting_queries_, user, &Query::user);
+    const auto entry = users_.find(user);
+    const size_t user_waiting_count = entry == users_.end() ? 0 : entry->second.waiting_tickets.size();
     if (waiting_queries_.size() + user_waiting_count >= 2 * size_t{options_.max_running_queries}) {
         return std::nullopt;
     }
-    const auto ticket = waiting_queries_.emplace(waiting_queries_.end(), std::move(user), std::move(start_query));
+    const auto ticket =
+        waiting_queries_.emplace(waiting_queries_.end(), std::move(user), std::move(start_query), arrival_count_++);
+    UpdateUser(ticket->user, [&](User& state) { state.waiting_tickets.emplace(ticket->arrival_index, ticket); });
     AdmitWaitingQueries(now);
     return ticket;
 }
 
 void AdmissionController::RemoveQuery(Ticket ticket, SchedulerTime now) {
     if (!ticket->admission_time) {
+        UpdateUser(ticket->user, [&](User& user) { user.waiting_tickets.erase(ticket->arrival_index); });
         waiting_queries_.erase(ticket);
         return;
     }
@@ -42,7 +46,7 @@ void AdmissionController::RemoveQuery(Ticket ticket, SchedulerTime now) {
     typical_run_time_ = UpdateTypicalDuration(typical_run_time_, run_time);
     shortest_run_time_ = std::min(run_time, (shortest_run_time_ * 9 / 8) + std::chrono::milliseconds(1));
     end_times_.push_back(now);
-    --running_counts_by_user_[ticket->user];
+    UpdateUser(ticket->user, [](User& user) { --user.running_count; });
     running_queries_.erase(ticket);
     AdmitWaitingQueries(now);
 }
@@ -51,6 +55,21 @@ void AdmissionController::RecordQueueDelay(SchedulerDuration queue_delay, Schedu
     end_times_.erase(end_times_.begin(), std::ranges::lower_bound(end_times_, now - kThroughputWindow));
     sustained_concurrency_ = std::max(end_times_.size(), queue_delay < kMaxQueueDelay ? CountRecentQueries(now) : 0);
     AdmitWaitingQueries(now);
+}
+
+void AdmissionController::UpdateUser(const std::string& user_name, absl::FunctionRef<void(User& user)> update) {
+    const auto entry = users_.try_emplace(user_name).first;
+    User& user = entry->second;
+    if (!user.waiting_tickets.empty()) {
+        next_tickets_.erase({user.running_count, user.waiting_tickets.begin()->first});
+    }
+    update(user);
+    if (!user.waiting_tickets.empty()) {
+        const auto& [arrival_index, ticket] = *user.waiting_tickets.begin();
+        next_tickets_.emplace(std::pair(user.running_count, arrival_index), ticket);
+    } else if (user.running_count == 0) {
+        users_.erase(entry);
+    }
 }
 
 size_t AdmissionController::CountRecentQueries(SchedulerTime now) const {
@@ -76,14 +95,15 @@ void AdmissionController::AdmitWaitingQueries(SchedulerTime now) {
     }
     const size_t max_recent_count = sustained_concurrency_ + (kConcurrencyStepPerCore * options_.core_count);
     for (size_t recent_count = CountRecentQueries(now); recent_count < max_recent_count; ++recent_count) {
-        const auto query = std::ranges::min_element(waiting_queries_, {}, [&](const Query& waiting_query) {
-            return running_counts_by_user_[waiting_query.user];
-        });
-        if (query == waiting_queries_.end() || !HasFreeSlot(running_counts_by_user_[query->user])) {
+        if (next_tickets_.empty() || !HasFreeSlot(next_tickets_.begin()->first.first)) {
             return;
         }
+        const auto query = next_tickets_.begin()->second;
         running_queries_.splice(running_queries_.end(), waiting_queries_, query);
-        ++running_counts_by_user_[query->user];
+        UpdateUser(query->user, [&](User& user) {
+            user.waiting_tickets.erase(query->arrival_index);
+            ++user.running_count;
+        });
         query->admission_time = now;
         query->start_query();
     }

@@ -1,6 +1,8 @@
 // Decides when a coordinator starts a waiting query. See journal/overload.md and journal/scheduler-core.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <list>
 #include <map>
@@ -27,6 +29,7 @@ class AdmissionController {
     struct Query {
         std::string user;
         std::function<void()> start_query;
+        uint64_t arrival_index = 0;
         std::optional<SchedulerTime> admission_time;
     };
 
@@ -49,14 +52,24 @@ public:
     [[nodiscard]] SchedulerDuration GetShortestRunTime() const { return shortest_run_time_; }
 
 private:
+    struct User {
+        uint32_t running_count = 0;
+        std::map<uint64_t, Ticket> waiting_tickets;  ///< By arrival_index.
+    };
+
+    /// Applies `update` to the state of `user_name`, and keeps `next_tickets_` consistent with it.
+    void UpdateUser(const std::string& user_name, absl::FunctionRef<void(User& user)> update);
     [[nodiscard]] size_t CountRecentQueries(SchedulerTime now) const;
     [[nodiscard]] bool HasFreeSlot(size_t user_running_count) const;
     void AdmitWaitingQueries(SchedulerTime now);
 
     AdmissionOptions options_;
-    std::list<Query> waiting_queries_;  ///< Oldest first.
-    std::list<Query> running_queries_;  ///< Oldest first.
-    std::map<std::string, uint32_t> running_counts_by_user_;
+    std::list<Query> waiting_queries_;   ///< Oldest first.
+    std::list<Query> running_queries_;   ///< Oldest first.
+    std::map<std::string, User> users_;  ///< Those with a waiting or running query.
+    /// The oldest waiting query of each user, by the user's running_count and its arrival_index.
+    std::map<std::pair<uint32_t, uint64_t>, Ticket> next_tickets_;
+    uint64_t arrival_count_ = 0;
     std::deque<SchedulerTime> end_times_;  ///< Of recent queries, oldest first.
     size_t sustained_concurrency_ = 0;     ///< How many recent queries the last measurement showed to be safe.
     SchedulerDuration typical_run_time_;
