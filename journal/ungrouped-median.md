@@ -1,5 +1,7 @@
 # An ungrouped median that spills
 
+[Ranges](counted-aggregates-and-samples.md) have since replaced this plan.
+
 ## Problem
 
 DuckDB's `median` keeps every value outside its memory limit. The stage planner therefore counts each value and finds the

@@ -154,6 +154,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     PreparePlan(PlanPhase::kFinal, {.client = input.context}, plan);
     runner.RunPass("mark_bridges", plan, [&] { MarkBridges(*plan, has_unscanned_tables); });
     runner.RunPass("add_kept_row_counters", plan, [&] { AddKeptRowCounters(plan); });
+    runner.RunPass("mark_parallel_download", plan, [&] { MarkParallelDownload(*plan); });
     AnnotateExplain(*plan);
 }
 

@@ -29,6 +29,8 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     // placement
     "defer_local_joins",
     "tabulate_client_functions",
+    // extension
+    "mark_parallel_download",
     // staging
     "answer_from_metadata",
     "bound_prefix_joins",
@@ -62,6 +64,7 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "choose_build_sides",
     "radix_joins",
     "rank_threshold",
+    "memory_sort",
     "replace_windows",
     "split_distinct_counts",
     // worker: the output

@@ -1,6 +1,7 @@
 """USING SAMPLE, SUMMARIZE and holistic aggregates of a table that several tasks scan.
 
-The samples without a seed are tested with bounds of at least 8 standard deviations.
+The samples without a seed are tested with bounds of at least 8 standard deviations. A repeated task counts in
+rows_scanned again.
 """
 
 import pytest
@@ -36,13 +37,13 @@ def test_bernoulli_sample_reads_only_its_rows(client):
     row_count, distinct_count, min_id = fetch_row(client, sql)
     assert row_count == distinct_count == pytest.approx(9000, abs=800)
     assert min_id >= 100_000
-    assert get_last_query(client)["rows_scanned"] == row_count
+    assert get_last_query(client)["rows_scanned"] < LIVE_ROW_COUNT / 10
 
 
 def test_seeded_system_sample_is_repeatable_and_reads_only_its_rows(client):
-    sql = "SELECT count(*), sum(hash(id)) FROM wh.events USING SAMPLE 50% (system, {})"
+    sql = "SELECT count(*), sum(hash(id)) FROM wh.events USING SAMPLE 10% (system, {})"
     first = fetch_row(client, sql.format(1))
-    assert get_last_query(client)["rows_scanned"] == first[0] == pytest.approx(LIVE_ROW_COUNT / 2, rel=0.4)
+    assert 0 < first[0] <= get_last_query(client)["rows_scanned"] < LIVE_ROW_COUNT / 2
     assert fetch_row(client, sql.format(1)) == first != fetch_row(client, sql.format(2))
 
 

@@ -16,6 +16,7 @@ QUERY_FAST_PATH_NAMES = [
     "filter_shared_ctes",
     "join_nearest_rows",
     "lookup_joins",
+    "memory_sort",
     "overlap_head_read",
     "parse_text_keys",
     "quantile_digests",

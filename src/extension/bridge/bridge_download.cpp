@@ -3,6 +3,7 @@
 #include <duckdb/execution/executor.hpp>
 #include <duckdb/parallel/meta_pipeline.hpp>
 #include <duckdb/parallel/pipeline.hpp>
+#include <duckdb/planner/operator/logical_insert.hpp>
 
 #include "extension/bridge/bridge_upload.hpp"
 #include "extension/bridge/chunk_coalescer.hpp"
@@ -13,6 +14,7 @@
 #include "extension/bridge/upload_policy.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/settings.hpp"
+#include "plan/determinism.hpp"
 
 namespace splitplan {
 namespace {
@@ -68,9 +70,23 @@ struct DownloadState final : duckdb::GlobalSourceState {
     std::unique_ptr<FragmentReader> reader;
     std::optional<DiscardLimit> discard_limit;
     std::atomic<bool> has_reader = false;  ///< Publishes `reader` to the thread that draws the progress bar.
+    // For a parallel download.
+    std::mutex reader_mutex;
+    bool is_finished = false;
+    std::exception_ptr error;  ///< Keeps the other threads from continuing a failed call.
+
+    duckdb::idx_t MaxThreads() override {
+        constexpr duckdb::idx_t kMaxThreadCount = 8;  // More would only wait for the one receiving thread.
+        return kMaxThreadCount;
+    }
 };
 
-/// A single-threaded source, so that the order of a sorted result is kept. It reads only as fast as its consumer.
+struct DownloadThreadState final : duckdb::LocalSourceState {
+    std::unique_ptr<DownloadPart> part;
+};
+
+/// A source that keeps the order of a sorted result: it is single-threaded, or numbers its parts. It reads only as fast
+/// as its consumer.
 class PhysicalBridgeDownload final : public duckdb::PhysicalOperator {
 public:
     PhysicalBridgeDownload(duckdb::PhysicalPlan& plan, const LogicalBridge& bridge,
@@ -80,6 +96,7 @@ public:
           fragment_(std::move(fragment)),
           remote_description_(remote_description),
           kept_rows_(bridge.kept_rows),
+          is_parallel_(bridge.is_parallel),
           shares_pin_(bridge.shares_pin),
           has_recursion_(bridge.has_recursion),
           schemas_(std::move(schemas)) {}
@@ -103,6 +120,21 @@ public:
     [[nodiscard]] bool IsSource() const override { return true; }
     [[nodiscard]] duckdb::OrderPreservationType SourceOrder() const override {
         return duckdb::OrderPreservationType::FIXED_ORDER;
+    }
+
+    [[nodiscard]] bool ParallelSource() const override { return is_parallel_; }
+    [[nodiscard]] bool SupportsPartitioning(const duckdb::OperatorPartitionInfo& partition_info) const override {
+        return is_parallel_ && !partition_info.RequiresPartitionColumns();
+    }
+    duckdb::OperatorPartitionData GetPartitionData(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
+                                                   duckdb::GlobalSourceState& global_state,
+                                                   duckdb::LocalSourceState& local_state,
+                                                   const duckdb::OperatorPartitionInfo& partition_info) const override {
+        return duckdb::OperatorPartitionData(local_state.Cast<DownloadThreadState>().part->GetIndex());
+    }
+    duckdb::unique_ptr<duckdb::LocalSourceState> GetLocalSourceState(
+        duckdb::ExecutionContext& context, duckdb::GlobalSourceState& global_state) const override {
+        return duckdb::make_uniq<DownloadThreadState>();
     }
 
     void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
@@ -130,13 +162,15 @@ public:
     duckdb::SourceResultType GetData(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
                                      duckdb::OperatorSourceInput& input) const override {
         auto& state = input.global_state.Cast<DownloadState>();
-        if (!state.reader) {
-            state.reader = OpenReader(context.client);
-            state.has_reader = true;
-            if (kept_rows_ && GetMaxDownloadBytes(context.client) == 0) {
-                state.discard_limit.emplace(*kept_rows_);
+        if (is_parallel_) {
+            auto& part = input.local_state.Cast<DownloadThreadState>().part;
+            auto result = duckdb::SourceResultType::HAVE_MORE_OUTPUT;
+            while (result == duckdb::SourceResultType::HAVE_MORE_OUTPUT && !(part && part->ReadChunk(chunk))) {
+                result = TakePart(context.client, state, input.interrupt_state, part);
             }
+            return result;
         }
+        OpenReader(context.client, state);
         if (state.discard_limit && state.discard_limit->IsExceeded()) {
             ThrowRawDownloadError(*fragment_, {.reducer_name = "FILTER"});
         }
@@ -166,24 +200,79 @@ public:
     }
 
 private:
-    std::unique_ptr<FragmentReader> OpenReader(duckdb::ClientContext& context) const {
+    duckdb::SourceResultType TakePart(duckdb::ClientContext& context, DownloadState& state,
+                                      const duckdb::InterruptState& task, std::unique_ptr<DownloadPart>& part) const {
+        const std::scoped_lock lock(state.reader_mutex);
+        if (state.error) {
+            std::rethrow_exception(state.error);
+        }
+        if (state.is_finished) {
+            return duckdb::SourceResultType::FINISHED;
+        }
+        try {
+            OpenReader(context, state);
+            const auto result = state.reader->TakePart(context, task, part);
+            state.is_finished = result == duckdb::SourceResultType::FINISHED;
+            if (state.is_finished) {
+                ShowRemoteProfiles(context, *this, state.reader->GetStatistics().profiles);
+            }
+            return result;
+        } catch (...) {
+            state.error = std::current_exception();
+            throw;
+        }
+    }
+
+    void OpenReader(duckdb::ClientContext& context, DownloadState& state) const {
+        if (state.reader) {
+            return;
+        }
         if (shares_pin_) {
             RemoteTransaction::Get(context, fragment_->catalog_name).RetainPin(context);
         }
         auto inputs = PhysicalBridgeUpload::CollectInputs(context, *this);
         CorrectProfile(context, remote_description_);
-        return std::make_unique<FragmentReader>(context, *fragment_, std::move(inputs), shares_pin_);
+        state.reader = std::make_unique<FragmentReader>(context, *fragment_, std::move(inputs), shares_pin_);
+        state.has_reader = true;
+        if (kept_rows_ && GetMaxDownloadBytes(context) == 0) {
+            state.discard_limit.emplace(*kept_rows_);
+        }
     }
 
     std::shared_ptr<RemoteFragment> fragment_;
     const duckdb::PhysicalOperator& remote_description_;
     std::shared_ptr<const KeptRows> kept_rows_;
+    bool is_parallel_;
     bool shares_pin_;
     bool has_recursion_;
     StatementSchemas schemas_;
 };
 
 }  // namespace
+
+void MarkParallelDownload(duckdb::LogicalOperator& plan) {
+    using enum duckdb::LogicalOperatorType;
+    if ((plan.type != LOGICAL_CREATE_TABLE && plan.type != LOGICAL_INSERT && plan.type != LOGICAL_COPY_TO_FILE) ||
+        plan.children.empty()) {
+        return;
+    }
+    duckdb::LogicalOperator* source = plan.children[0].get();
+    // A volatile function, such as nextval, would see the rows in another order.
+    while (source->type == LOGICAL_PROJECTION && !HasVolatileExpression(*source)) {
+        source = source->children[0].get();
+    }
+    const auto* insert = dynamic_cast<duckdb::LogicalInsert*>(&plan);
+    const bool has_volatile_default =
+        insert != nullptr &&
+        std::ranges::any_of(insert->bound_defaults, [](const auto& value) { return IsVolatile(*value); });
+    if (auto* bridge = dynamic_cast<LogicalBridge*>(source); bridge != nullptr && !has_volatile_default) {
+        const RemoteFragment& fragment = bridge->GetFragment();
+        bridge->is_parallel = fragment.uploads.empty() && !bridge->IsWrite() && !bridge->kept_rows &&
+                              std::ranges::none_of(fragment.downloads, [](const auto& column) {
+                                  return column.opaque_constant.has_value();
+                              });
+    }
+}
 
 const StatementSchemas* GetStatementSchemas(const duckdb::PhysicalOperator& node) {
     const auto* download = dynamic_cast<const PhysicalBridgeDownload*>(&node);

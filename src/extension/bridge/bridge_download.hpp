@@ -20,9 +20,12 @@ public:
     bool has_recursion = false;
     /// True if the statement was bound to a table whose schema no coordinator will check.
     bool has_unscanned_tables = false;
+    /// True if several threads decode the download. See MarkParallelDownload.
+    bool is_parallel = false;
     /// Set if the download must fail once its pipeline has discarded too many raw rows.
     std::shared_ptr<KeptRows> kept_rows;
 
+    [[nodiscard]] const RemoteFragment& GetFragment() const { return *fragment_; }
     [[nodiscard]] bool IsWrite() const { return fragment_->write != nullptr; }
     [[nodiscard]] bool HasUnlimitedRawRows() const { return fragment_->has_raw_rows && !fragment_->raw_download; }
 
@@ -38,6 +41,9 @@ protected:
 private:
     std::shared_ptr<RemoteFragment> fragment_;
 };
+
+/// Makes a download parallel if it has no uploads, and `plan` only stores its rows in a local table or file.
+void MarkParallelDownload(duckdb::LogicalOperator& plan);
 
 /// The schemas to which a statement was bound.
 struct StatementSchemas {

@@ -81,6 +81,15 @@ duckdb::SourceResultType FragmentReader::ReadWriteResult(duckdb::DataChunk& chun
     return duckdb::SourceResultType::HAVE_MORE_OUTPUT;
 }
 
+duckdb::SourceResultType FragmentReader::TakePart(duckdb::ClientContext& context, const duckdb::InterruptState& task,
+                                                  std::unique_ptr<DownloadPart>& part) {
+    const auto result = divider_.TakePart(context, *remote_result_, task, part);
+    if (result == duckdb::SourceResultType::FINISHED) {
+        runner_.PublishStatistics();
+    }
+    return result;
+}
+
 duckdb::SourceResultType FragmentReader::ReadChunk(duckdb::DataChunk& chunk, const duckdb::InterruptState& task) {
     if (write_) {
         return ReadWriteResult(chunk, task);

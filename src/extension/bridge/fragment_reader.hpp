@@ -4,6 +4,7 @@
 #include <duckdb/parallel/interrupt.hpp>
 
 #include "extension/bridge/fragment_runner.hpp"
+#include "extension/bridge/parallel_download.hpp"
 
 namespace splitplan {
 
@@ -18,6 +19,9 @@ public:
 
     /// Fills the empty `chunk`. Instead of waiting for the cluster, it returns BLOCKED and signals `task` later.
     duckdb::SourceResultType ReadChunk(duckdb::DataChunk& chunk, const duckdb::InterruptState& task);
+    /// Replaces ReadChunk, as DownloadDivider::TakePart describes. Requires a fragment without uploads.
+    duckdb::SourceResultType TakePart(duckdb::ClientContext& context, const duckdb::InterruptState& task,
+                                      std::unique_ptr<DownloadPart>& part);
     [[nodiscard]] QueryStatistics GetStatistics() const { return runner_.GetStatistics(); }
     /// Returns the size of the batches before that of the last chunk.
     [[nodiscard]] uint64_t GetDecodedByteCount() const {
@@ -39,6 +43,7 @@ private:
     bool has_write_result_ = false;
     RemoteResult* remote_result_ = nullptr;
     SharedRows local_result_;
+    DownloadDivider divider_;
     duckdb::ColumnDataScanState local_scan_;
     duckdb::DataChunk local_chunk_;
 };

@@ -118,24 +118,32 @@ duckdb::DataChunk* RemoteResult::ReadChunk(const std::function<void()>& on_ready
             chunk_.Reset();
             return &chunk_;
         }
-        auto batch = ReadBatch();
+        auto batch = TakeBatch();
         if (!batch) {
-            query_.CheckRowCount(row_count_);
             return nullptr;
         }
-        if (limited_download_ != nullptr && byte_count_ > kMaxRawDownloadBytes && limited_download_->feeds_limit) {
-            ThrowRawDownloadError(fragment_, *limited_download_);
-        }
-        byte_count_ += batch->size();
-        // kMaxRawDownloadBytes applies to this call, and not to the statement.
-        const uint64_t max_bytes = query_.GetMaxDownloadBytes();
-        CountDownloadedBytes(context_, batch->size(),
-                             limited_download_ != nullptr && max_bytes == kMaxRawDownloadBytes ? 0 : max_bytes);
         batch_ = std::move(*batch);
         decoder_.emplace(plan_.types, batch_);
     }
-    row_count_ += chunk_.size();
     return &chunk_;
+}
+
+std::optional<std::string> RemoteResult::TakeBatch() {
+    auto batch = ReadBatch();
+    if (!batch) {
+        query_.CheckRowCount(row_count_);
+        return std::nullopt;
+    }
+    if (limited_download_ != nullptr && byte_count_ > kMaxRawDownloadBytes && limited_download_->feeds_limit) {
+        ThrowRawDownloadError(fragment_, *limited_download_);
+    }
+    byte_count_ += batch->size();
+    // kMaxRawDownloadBytes applies to this call, and not to the statement.
+    const uint64_t max_bytes = query_.GetMaxDownloadBytes();
+    CountDownloadedBytes(context_, batch->size(),
+                         limited_download_ != nullptr && max_bytes == kMaxRawDownloadBytes ? 0 : max_bytes);
+    row_count_ += ReadBatchRowCount(*batch);
+    return batch;
 }
 
 QueryStatistics RemoteResult::GetStatistics() const {

@@ -35,6 +35,11 @@ public:
     /// Returns nullptr at the end of the result. The chunk is valid until the next call. If `on_ready` is set and no
     /// rows have arrived, the chunk is empty and another thread calls `on_ready` later; otherwise the call blocks.
     duckdb::DataChunk* ReadChunk(const std::function<void()>& on_ready);
+    // A caller that decodes the batches itself uses these instead of ReadChunk. See RemoteQuery.
+    bool PollBatch(std::function<void()> on_ready) { return query_.PollBatch(std::move(on_ready)); }
+    std::optional<std::string> TakeBatch();
+    [[nodiscard]] const duckdb::vector<duckdb::LogicalType>& GetTypes() const { return plan_.types; }
+
     void Cancel() { query_.Cancel(); }
     [[nodiscard]] QueryStatistics GetStatistics() const;
     /// Returns the size of the batches before that of the last chunk.

@@ -2,6 +2,7 @@
 
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/execution/operator/aggregate/physical_window.hpp>
+#include <duckdb/execution/operator/order/physical_order.hpp>
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
@@ -9,7 +10,9 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/fast_path_metrics.hpp"
 #include "plan/expression_identity.hpp"
+#include "plan/pass_runner.hpp"
 #include "plan/plan_builder.hpp"
 #include "worker/operators/window_function.hpp"
 
@@ -22,6 +25,29 @@ struct WindowDefinition {
     ExpressionList columns;                        ///< The input's columns, and then the computed keys and arguments.
     std::vector<std::pair<size_t, SortKey>> keys;  ///< With the index of each key's column.
     std::vector<std::pair<size_t, WindowCall>> calls;  ///< With the index of each argument's column.
+    std::vector<size_t> output_columns;                ///< Those that precede the results of `calls`.
+
+    explicit WindowDefinition(const PhysicalOperator& input) {
+        for (const duckdb::LogicalType& type : input.types) {
+            output_columns.push_back(columns.size());
+            columns.push_back(duckdb::make_uniq<duckdb::BoundReferenceExpression>(type, columns.size()));
+        }
+    }
+
+    void AddOrders(const duckdb::vector<duckdb::BoundOrderByNode>& orders) {
+        for (const duckdb::BoundOrderByNode& order : orders) {
+            keys.emplace_back(AddColumn(*order.expression),
+                              SortKey{.is_descending = order.type == duckdb::OrderType::DESCENDING,
+                                      .has_nulls_first = order.null_order == duckdb::OrderByNullType::NULLS_FIRST});
+        }
+    }
+
+    [[nodiscard]] bool HasSupportedTypes(duckdb::ClientContext& context) const {
+        return !keys.empty() && keys.size() <= kMaxSortKeyCount &&
+               std::ranges::none_of(columns, [](const auto& column) { return column->return_type.IsNested(); }) &&
+               std::ranges::all_of(
+                   keys, [&](const auto& key) { return IsSortableType(context, columns[key.first]->return_type); });
+    }
 
     size_t AddColumn(const duckdb::Expression& expression) {
         const size_t index =
@@ -35,22 +61,13 @@ struct WindowDefinition {
 };
 
 std::optional<WindowDefinition> MatchWindow(duckdb::ClientContext& context, const duckdb::PhysicalWindow& window) {
-    WindowDefinition definition;
-    for (const duckdb::LogicalType& type : window.children[0].get().types) {
-        definition.columns.push_back(
-            duckdb::make_uniq<duckdb::BoundReferenceExpression>(type, definition.columns.size()));
-    }
+    WindowDefinition definition(window.children[0]);
     // The calls have the same partitions, and their orders are prefixes of this one's.
     const auto& longest_call = window.select_list[window.order_idx]->Cast<duckdb::BoundWindowExpression>();
     for (const auto& key : longest_call.partitions) {
         definition.keys.emplace_back(definition.AddColumn(*key), SortKey{.needs_order = false});
     }
-    for (const duckdb::BoundOrderByNode& order : longest_call.orders) {
-        definition.keys.emplace_back(
-            definition.AddColumn(*order.expression),
-            SortKey{.is_descending = order.type == duckdb::OrderType::DESCENDING,
-                    .has_nulls_first = order.null_order == duckdb::OrderByNullType::NULLS_FIRST});
-    }
+    definition.AddOrders(longest_call.orders);
     for (const auto& expression : window.select_list) {
         const auto& source = expression->Cast<duckdb::BoundWindowExpression>();
         const auto call = MatchWindowCall(context, source);
@@ -60,13 +77,24 @@ std::optional<WindowDefinition> MatchWindow(duckdb::ClientContext& context, cons
         }
         definition.calls.emplace_back(call->argument != nullptr ? definition.AddColumn(*call->argument) : 0, *call);
     }
-    const bool is_supported =
-        !definition.keys.empty() && definition.keys.size() <= kMaxSortKeyCount && !window.is_order_dependent &&
-        std::ranges::none_of(definition.columns, [](const auto& column) { return column->return_type.IsNested(); }) &&
-        std::ranges::all_of(definition.keys, [&](const auto& key) {
-            return IsSortableType(context, definition.columns[key.first]->return_type);
-        });
-    return is_supported ? std::optional(std::move(definition)) : std::nullopt;
+    return !window.is_order_dependent && definition.HasSupportedTypes(context) ? std::optional(std::move(definition))
+                                                                               : std::nullopt;
+}
+
+/// A sort is a window without calls.
+std::optional<WindowDefinition> MatchSort(duckdb::ClientContext& context, const duckdb::PhysicalOrder& sort) {
+    WindowDefinition definition(sort.children[0]);
+    definition.AddOrders(sort.orders);
+    definition.output_columns.assign(sort.projections.begin(), sort.projections.end());
+    // SortRows ranks the distinct strings first, which is slower than DuckDB's sort if they are many.
+    const bool has_string_key = std::ranges::any_of(sort.orders, [](const duckdb::BoundOrderByNode& order) {
+        return order.expression->return_type.InternalType() == duckdb::PhysicalType::VARCHAR;
+    });
+    if (has_string_key || !definition.HasSupportedTypes(context) || PassRunner(context).IsDisabled("memory_sort")) {
+        return std::nullopt;
+    }
+    CountFastPathUse("memory_sort");
+    return definition;
 }
 
 class WindowRows {
@@ -93,19 +121,20 @@ public:
         const uint64_t row_count = columns_[0].GetRowCount();
         byte_count += row_count * kWorkBytesPerValue * (definition_.keys.size() + definition_.calls.size());
         if (row_count > INT32_MAX || byte_count > duckdb::BufferManager::GetBufferManager(context_).GetMaxMemory()) {
-            throw duckdb::OutOfMemoryException("the rows of a window do not fit in memory");
+            throw duckdb::OutOfMemoryException("the rows of a window or sort do not fit in memory");
         }
     }
 
     void ReadRows(duckdb::DataChunk& output, const BuildScheduler& scheduler) {
-        if (functions_.empty()) {
+        if (!std::exchange(is_sorted_, true)) {
             PrepareFunctions(scheduler);
         }
         scheduler.yield_cpu();
         const size_t count = std::min<size_t>(STANDARD_VECTOR_SIZE, order_.rows.size() - read_count_);
-        const size_t input_width = output.ColumnCount() - functions_.size();
+        const size_t input_width = definition_.output_columns.size();
         for (size_t index = 0; index < input_width; ++index) {
-            columns_[index].GatherRows(std::span(order_.rows).subspan(read_count_, count), output.data[index]);
+            columns_[definition_.output_columns[index]].GatherRows(std::span(order_.rows).subspan(read_count_, count),
+                                                                   output.data[index]);
         }
         for (size_t index = 0; index < functions_.size(); ++index) {
             functions_[index].EvaluateRows(count, output.data[input_width + index]);
@@ -134,12 +163,13 @@ private:
     std::deque<ColumnBuffer> columns_;
     SortedRows order_;
     std::vector<WindowFunction> functions_;
+    bool is_sorted_ = false;
     size_t read_count_ = 0;
 };
 
 class MemoryWindow final : public PhysicalOperator {
 public:
-    MemoryWindow(duckdb::PhysicalPlan& plan, duckdb::PhysicalWindow& window, WindowDefinition definition,
+    MemoryWindow(duckdb::PhysicalPlan& plan, PhysicalOperator& window, WindowDefinition definition,
                  std::function<void()> yield_cpu)
         : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, window.types, window.estimated_cardinality),
           window_(window),
@@ -148,7 +178,9 @@ public:
         children.push_back(window.children[0]);
     }
 
-    [[nodiscard]] std::string GetName() const override { return "MEMORY_WINDOW"; }
+    [[nodiscard]] std::string GetName() const override {
+        return definition_.calls.empty() ? window_.GetName() : "MEMORY_WINDOW";
+    }
     [[nodiscard]] duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override {
         return window_.ParamsToString();
     }
@@ -186,7 +218,7 @@ private:
         std::unique_ptr<WindowRows> rows;
     };
 
-    duckdb::PhysicalWindow& window_;
+    PhysicalOperator& window_;  ///< Or a sort.
     WindowDefinition definition_;
     BuildScheduler scheduler_;
 };
@@ -196,9 +228,13 @@ PhysicalOperator& ReplaceWindowsInSubtree(duckdb::ClientContext& context, duckdb
     for (auto& child : root.children) {
         child = ReplaceWindowsInSubtree(context, plan, child, yield_cpu);
     }
-    auto* window = dynamic_cast<duckdb::PhysicalWindow*>(&root);
-    auto definition = window != nullptr ? MatchWindow(context, *window) : std::nullopt;
-    return definition ? plan.Make<MemoryWindow>(*window, std::move(*definition), yield_cpu) : root;
+    std::optional<WindowDefinition> definition;
+    if (const auto* window = dynamic_cast<duckdb::PhysicalWindow*>(&root)) {
+        definition = MatchWindow(context, *window);
+    } else if (const auto* sort = dynamic_cast<duckdb::PhysicalOrder*>(&root)) {
+        definition = MatchSort(context, *sort);
+    }
+    return definition ? plan.Make<MemoryWindow>(root, std::move(*definition), yield_cpu) : root;
 }
 
 }  // namespace
