@@ -1,6 +1,7 @@
 #include "scan/scatter_kernels.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "scan/scatter_kernels.cpp"
@@ -107,29 +108,51 @@ size_t AddToCells(const CellUpdates& updates, uint64_t* words, uint32_t* first_i
                                                [indexes](size_t position) { return indexes[position]; });
 }
 
-/// Consecutive ignored rows get different words, so that their updates do not wait for each other.
-template <uint32_t kElementsPerWord>
-HWY_INLINE void LocateElements(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array,
-                               uint32_t* HWY_RESTRICT elements) {
+/// `load_values(index, groups)` returns the low halves of some values, and the mask of those that count. Consecutive
+/// ignored rows get different words, so that their updates do not wait for each other.
+template <typename Function>
+HWY_INLINE void LocateElements(size_t count, const uint32_t* groups, SummaryArray array, uint32_t* elements,
+                               const Function& load_values) {
     const auto offset =
-        static_cast<uint32_t>((SummaryArray::kIgnoredWordCount * kElementsPerWord) - static_cast<uint64_t>(array.base));
-    for (uint32_t index = 0; index < static_cast<uint32_t>(values.size()); ++index) {
-        const uint32_t element = (groups[index] * array.stride) + static_cast<uint32_t>(values[index]) + offset;
-        const uint32_t ignored_element = index % SummaryArray::kIgnoredWordCount * kElementsPerWord;
-        elements[index] = groups[index] == kNoMatch ? ignored_element : element;
+        simd::Set(kIndexLanes, static_cast<uint32_t>((SummaryArray::kIgnoredWordCount << array.word_shift) -
+                                                     static_cast<uint64_t>(array.base)));
+    for (size_t index = 0; index < count; index += simd::Lanes(kIndexLanes)) {
+        const auto row_groups = simd::LoadU(kIndexLanes, groups + index);
+        const auto [values, is_included] = load_values(index, row_groups);
+        const auto ignored_elements =
+            simd::ShiftLeftSame(simd::Iota(kIndexLanes, index % SummaryArray::kIgnoredWordCount), array.word_shift);
+        const auto row_elements =
+            simd::MulAdd(row_groups, simd::Set(kIndexLanes, array.stride), simd::Add(values, offset));
+        simd::StoreU(simd::IfThenElse(is_included, row_elements, ignored_elements), kIndexLanes, elements + index);
     }
 }
 
-void SetValueBits(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array) {
-    alignas(64) VectorArray<uint32_t> bits;
+void LocateValues(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array, uint32_t* elements) {
+    std::ranges::transform(values, elements, [](int64_t value) { return static_cast<uint32_t>(value); });
+    LocateElements(values.size(), groups, array, elements, [&](size_t index, auto row_groups) HWY_ATTR {
+        return std::pair(simd::LoadU(kIndexLanes, elements + index),
+                         simd::Ne(row_groups, simd::Set(kIndexLanes, kNoMatch)));
+    });
+}
+
+void LocateCodes(std::span<const uint32_t> codes, FrameOfReference frame, const RowMask& mask, const uint32_t* groups,
+                 SummaryArray array, uint32_t* elements) {
+    const auto step = simd::Set(kIndexLanes, static_cast<uint32_t>(frame.step));
+    const auto base = simd::Set(kIndexLanes, static_cast<uint32_t>(frame.base));
+    LocateElements(codes.size(), groups, array, elements, [&](size_t index, auto /*row_groups*/) HWY_ATTR {
+        return std::pair(simd::MulAdd(simd::LoadU(kIndexLanes, codes.data() + index), step, base),
+                         LoadMask(kIndexLanes, mask, index));
+    });
+}
+
+void SetBits(std::span<uint32_t> bits, uint64_t* words) {
     VectorArray<uint32_t> new_bits;
-    LocateElements<64>(values, groups, array, bits.data());
-    std::fill_n(bits.data() + values.size(), simd::MaxLanes(kIndexLanes), 0);  // In an ignored word.
+    std::fill_n(bits.data() + bits.size(), simd::MaxLanes(kIndexLanes), 0);  // In an ignored word.
     // Most bits are set already, and loads without stores overlap more of their cache misses.
-    const auto* half_words = reinterpret_cast<const uint32_t*>(array.words);
+    const auto* half_words = reinterpret_cast<const uint32_t*>(words);
     size_t new_bit_count = 0;
-    for (size_t index = 0; index < values.size(); index += simd::Lanes(kIndexLanes)) {
-        const auto lanes = simd::Load(kIndexLanes, bits.data() + index);
+    for (size_t index = 0; index < bits.size(); index += simd::Lanes(kIndexLanes)) {
+        const auto lanes = simd::LoadU(kIndexLanes, bits.data() + index);
         const auto word_indexes =
             simd::BitCast(simd::RebindToSigned<decltype(kIndexLanes)>(), simd::ShiftRight<5>(lanes));
         const auto shifted_words = simd::Shr(simd::GatherIndex(kIndexLanes, half_words, word_indexes),
@@ -139,16 +162,14 @@ void SetValueBits(std::span<const int64_t> values, const uint32_t* groups, Summa
         new_bit_count += simd::CountTrue(kIndexLanes, is_new);
     }
     for (const uint32_t bit : std::span(new_bits).first(new_bit_count)) {
-        array.words[bit / 64] |= uint64_t{1} << (bit % 64);
+        words[bit / 64] |= uint64_t{1} << (bit % 64);
     }
 }
 
-void CountValues(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array) {
-    alignas(64) VectorArray<uint32_t> elements;
-    LocateElements<1>(values, groups, array, elements.data());
+void IncrementWords(std::span<const uint32_t> indexes, uint64_t* words) {
 #pragma GCC unroll 8
-    for (const uint32_t element : std::span(elements).first(values.size())) {
-        ++array.words[element];
+    for (const uint32_t index : indexes) {
+        ++words[index];
     }
 }
 
@@ -194,14 +215,23 @@ size_t AddToCells(const CellUpdates& updates, uint64_t* words, uint32_t* first_i
     return HWY_DYNAMIC_DISPATCH(AddToCells)(updates, words, first_indexes);
 }
 
-HWY_EXPORT(SetValueBits);
-void SetValueBits(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array) {
-    HWY_DYNAMIC_DISPATCH(SetValueBits)(values, groups, array);
+HWY_EXPORT(LocateValues);
+void LocateValues(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array, uint32_t* elements) {
+    HWY_DYNAMIC_DISPATCH(LocateValues)(values, groups, array, elements);
 }
 
-HWY_EXPORT(CountValues);
-void CountValues(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array) {
-    HWY_DYNAMIC_DISPATCH(CountValues)(values, groups, array);
+HWY_EXPORT(LocateCodes);
+void LocateCodes(std::span<const uint32_t> codes, FrameOfReference frame, const RowMask& mask, const uint32_t* groups,
+                 SummaryArray array, uint32_t* elements) {
+    HWY_DYNAMIC_DISPATCH(LocateCodes)(codes, frame, mask, groups, array, elements);
+}
+
+HWY_EXPORT(SetBits);
+void SetBits(std::span<uint32_t> bits, uint64_t* words) { HWY_DYNAMIC_DISPATCH(SetBits)(bits, words); }
+
+HWY_EXPORT(IncrementWords);
+void IncrementWords(std::span<const uint32_t> indexes, uint64_t* words) {
+    HWY_DYNAMIC_DISPATCH(IncrementWords)(indexes, words);
 }
 
 }  // namespace splitplan

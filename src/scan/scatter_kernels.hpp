@@ -41,15 +41,20 @@ size_t AddToCells(const CellUpdates& updates, uint64_t* words, uint32_t* first_i
 struct SummaryArray {
     static constexpr uint32_t kIgnoredWordCount = 64;
 
-    uint64_t* words = nullptr;
+    int word_shift = 0;  ///< A word has 2^word_shift elements.
     int64_t base = 0;
     uint32_t stride = 0;
 };
 
-/// Sets the bit of each of `values` in its group. The elements of `array` are bits, and fewer than 2^32.
-void SetValueBits(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array);
+/// Writes the index of the element of each of `values` in its group. `array` must have fewer than 2^32 elements.
+void LocateValues(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array, uint32_t* elements);
+/// Likewise for the values of `codes` in `frame`. It ignores the rows outside `mask`, whose groups can be any.
+void LocateCodes(std::span<const uint32_t> codes, FrameOfReference frame, const RowMask& mask, const uint32_t* groups,
+                 SummaryArray array, uint32_t* elements);
 
-/// Increments the word of each of `values` in its group.
-void CountValues(std::span<const int64_t> values, const uint32_t* groups, SummaryArray array);
+/// Can overwrite one SIMD vector after `bits`.
+void SetBits(std::span<uint32_t> bits, uint64_t* words);
+
+void IncrementWords(std::span<const uint32_t> indexes, uint64_t* words);
 
 }  // namespace splitplan

@@ -138,16 +138,24 @@ void Accumulator::UpdateGroups(const GroupAssignment& assignment) {
         [&](auto combine) { UpdateStates(assignment, states_.data(), combine); });
 }
 
+std::optional<uint32_t> Accumulator::FindCommonGroup(const ChunkInput& input) const {
+    const SharedBitmaps* sharing = collector_.GetSharing();
+    const bool has_one_bitmap = sharing != nullptr && sharing->AreDependent(input.varying_digits);
+    return has_one_bitmap ? std::optional(input.groups[input.passing_rows.FindFirstRow()]) : std::nullopt;
+}
+
+bool Accumulator::TryCollectCodes(const ChunkInput& input, std::span<const uint32_t> codes,
+                                  const FrameOfReference& frame) {
+    return collector_.TryAddCodes(input.groups.data(), codes, frame, input.included_rows, input.group_count,
+                                  FindCommonGroup(input));
+}
+
 void Accumulator::ScatterRows(const ChunkInput& input) {
     const size_t row_count = input.groups.size();
     alignas(64) VectorArray<uint32_t> buffer;
     if (definition_.kind == AccumulatorKind::kList) {
         KeepMaskedCodes(input.groups, input.included_rows, buffer.data());
-        const SharedBitmaps* sharing = collector_.GetSharing();
-        const bool has_one_bitmap = sharing != nullptr && sharing->AreDependent(input.varying_digits);
-        return CollectValues(
-            buffer.data(), {input.values, row_count}, input.group_count,
-            has_one_bitmap ? std::optional(input.groups[input.passing_rows.FindFirstRow()]) : std::nullopt);
+        return CollectValues(buffer.data(), {input.values, row_count}, input.group_count, FindCommonGroup(input));
     }
     ResizeStates(input.group_count);
     const auto update_rows = [&](const RowMask& mask, int64_t* states, auto combine) {

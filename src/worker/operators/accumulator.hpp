@@ -67,6 +67,8 @@ public:
     void MergeState(uint32_t group, int64_t state, int64_t ignored_row_count);
     /// Adds the rows of a chunk to their groups. The caller must exclude an overflow.
     void ScatterRows(const ChunkInput& input);
+    /// Like ScatterRows for kList, with `codes` in `frame` instead of `input.values`. Returns false if it needs those.
+    bool TryCollectCodes(const ChunkInput& input, std::span<const uint32_t> codes, const FrameOfReference& frame);
     /// Records that the absolute value of each sum has grown by at most `bound`.
     void AddSumBound(double bound) { sum_bound_ += bound; }
     /// Returns true if the states are small enough to take the rows of a further row group.
@@ -84,6 +86,8 @@ private:
     /// Calls `update_states(combine)`, where `combine(state, row_index)` returns the state with that row's value.
     template <typename UpdateStates, typename IsNull>
     void VisitCombiner(const int64_t* values, const IsNull& is_null, const UpdateStates& update_states) const;
+    /// Returns a group whose bitmap all rows of the chunk share, if there is one.
+    [[nodiscard]] std::optional<uint32_t> FindCommonGroup(const ChunkInput& input) const;
     void CollectBatch(const GroupAssignment& assignment);
     void CollectValues(const uint32_t* groups, std::span<const int64_t> values, size_t group_count,
                        std::optional<uint32_t> common_group = {});

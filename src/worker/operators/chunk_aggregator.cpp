@@ -188,13 +188,20 @@ RowMask ChunkAggregator::SelectIncludedRows(const AccumulatorDefinition& definit
 
 void ChunkAggregator::ScatterRows(Accumulator& accumulator, const RunChunk& chunk) {
     const AccumulatorDefinition& definition = accumulator.GetDefinition();
-    const bool has_values = definition.argument_slot && definition.kind != AccumulatorKind::kCount;
-    accumulator.ScatterRows({.groups = {row_groups_.data(), chunk.rows.end - chunk.rows.begin},
-                             .group_count = groups_.GetGroupCount(),
-                             .values = has_values ? evaluator_.GetValues(*definition.argument_slot).data() : nullptr,
-                             .passing_rows = chunk.mask,
-                             .included_rows = SelectIncludedRows(definition, chunk),
-                             .varying_digits = digits_});
+    const RowMask included_rows = SelectIncludedRows(definition, chunk);
+    ChunkInput input{.groups = {row_groups_.data(), chunk.rows.end - chunk.rows.begin},
+                     .group_count = groups_.GetGroupCount(),
+                     .passing_rows = chunk.mask,
+                     .included_rows = included_rows,
+                     .varying_digits = digits_};
+    if (const auto& slot = definition.argument_slot; slot && definition.kind != AccumulatorKind::kCount) {
+        const EncodedColumn* storage = definition.summary_kind ? evaluator_.FindCodedStorage(*slot) : nullptr;
+        if (storage != nullptr && accumulator.TryCollectCodes(input, evaluator_.GetCodes(*slot), storage->GetFrame())) {
+            return;
+        }
+        input.values = evaluator_.GetValues(*slot).data();
+    }
+    accumulator.ScatterRows(input);
 }
 
 void ChunkAggregator::ScatterChunk(const RunChunk& chunk, size_t batch_index, uint32_t first_cell) {

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/fast_path_metrics.hpp"
-#include "scan/scatter_kernels.hpp"
 
 namespace splitplan {
 namespace {
@@ -44,16 +43,27 @@ void ValueCollector::AddValues(const uint32_t* groups, std::span<const int64_t> 
         list_range_ = range;
         return;
     }
-    UpdateArray(groups, values, common_group);
+    UpdateArray(groups, values.size(), common_group, std::bind_front(LocateValues, values));
     for (size_t index = 0; index < values_.size(); index += kVectorSize) {
         const size_t count = std::min(kVectorSize, values_.size() - index);
         VectorArray<uint32_t> list_groups;  // The kernels read whole SIMD vectors.
         std::copy_n(&value_groups_[index], count, list_groups.data());
-        UpdateArray(list_groups.data(), {&values_[index], count}, std::nullopt);
+        UpdateArray(list_groups.data(), count, std::nullopt,
+                    std::bind_front(LocateValues, std::span(&values_[index], count)));
     }
     values_.clear();
     value_groups_.clear();
     list_range_.reset();
+}
+
+bool ValueCollector::TryAddCodes(const uint32_t* groups, std::span<const uint32_t> codes, const FrameOfReference& frame,
+                                 const RowMask& mask, size_t group_count, std::optional<uint32_t> common_group) {
+    if (words_per_group_ == 0 || !values_.empty() || !TryReserveArray(frame.GetRange(), group_count)) {
+        return false;
+    }
+    added_value_count_ += codes.size();
+    UpdateArray(groups, codes.size(), common_group, std::bind_front(LocateCodes, codes, frame, std::cref(mask)));
+    return true;
 }
 
 bool ValueCollector::TryReserveArray(ValueRange range, size_t group_count) {
@@ -104,19 +114,22 @@ bool ValueCollector::TryReserveArray(ValueRange range, size_t group_count) {
     return true;
 }
 
-void ValueCollector::UpdateArray(const uint32_t* groups, std::span<const int64_t> values,
-                                 std::optional<uint32_t> common_group) {
-    SummaryArray array{.words = words_.data(),
+void ValueCollector::UpdateArray(const uint32_t* groups, size_t count, std::optional<uint32_t> common_group,
+                                 absl::FunctionRef<void(const uint32_t*, SummaryArray, uint32_t*)> locate) {
+    SummaryArray array{.word_shift = GetWordShift(),
                        .base = first_word_ << GetWordShift(),
                        .stride = static_cast<uint32_t>(words_per_group_ << GetWordShift())};
     alignas(64) VectorArray<uint32_t> bitmaps;
     if (common_group) {
         array.base -= int64_t{std::exchange(array.stride, 0)} * sharing_->AssignBitmaps()[*common_group];
     } else if (sharing_ != nullptr) {
-        TranslateCodes({groups, values.size()}, sharing_->AssignBitmaps(), bitmaps.data());
+        TranslateCodes({groups, count}, sharing_->AssignBitmaps(), bitmaps.data());
         groups = bitmaps.data();
     }
-    (summary_kind_ == SummaryKind::kSet ? SetValueBits : CountValues)(values, groups, array);
+    alignas(64) VectorArray<uint32_t> elements;
+    locate(groups, array, elements.data());
+    summary_kind_ == SummaryKind::kSet ? SetBits({elements.data(), count}, words_.data())
+                                       : IncrementWords({elements.data(), count}, words_.data());
 }
 
 std::span<const uint64_t> ValueCollector::GetWords(size_t array_row) const {

@@ -1,12 +1,14 @@
 // Collects the values of each group of a dense aggregation, for a distinct count, a percentile or a variance.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <duckdb/common/types/vector.hpp>
 
 #include <functional>
 
 #include "plan/set_encoding.hpp"
 #include "plan/value_summaries.hpp"
+#include "scan/scatter_kernels.hpp"
 #include "worker/operators/shared_bitmaps.hpp"
 
 namespace splitplan {
@@ -33,6 +35,9 @@ public:
     /// `group_count`. If `common_group` is set, they all share its bitmap.
     void AddValues(const uint32_t* groups, std::span<const int64_t> values, ValueRange range, size_t group_count,
                    std::optional<uint32_t> common_group);
+    /// Like AddValues, for the `codes` that `mask` selects. Returns false, and adds none, unless they go to the array.
+    bool TryAddCodes(const uint32_t* groups, std::span<const uint32_t> codes, const FrameOfReference& frame,
+                     const RowMask& mask, size_t group_count, std::optional<uint32_t> common_group);
     /// Returns true if the lists have reached their share of the task's memory.
     [[nodiscard]] bool IsFull() const { return values_.size() >= kMaxWordCount; }
     /// Returns true if keeping the groups for further rows can pay: the lists are short enough to become an array.
@@ -51,7 +56,9 @@ private:
     [[nodiscard]] int GetWordShift() const { return summary_kind_ == SummaryKind::kSet ? 6 : 0; }
     /// Extends the array to `range` and `group_count`, unless it would be too large.
     bool TryReserveArray(ValueRange range, size_t group_count);
-    void UpdateArray(const uint32_t* groups, std::span<const int64_t> values, std::optional<uint32_t> common_group);
+    /// `locate(array_rows, array, elements)` calls LocateValues or LocateCodes for the `count` rows.
+    void UpdateArray(const uint32_t* groups, size_t count, std::optional<uint32_t> common_group,
+                     absl::FunctionRef<void(const uint32_t*, SummaryArray, uint32_t*)> locate);
     /// Returns no words for a row that the array does not have.
     [[nodiscard]] std::span<const uint64_t> GetWords(size_t array_row) const;
     void WriteSets(size_t first_group, size_t count, duckdb::Vector& output) const;
