@@ -41,6 +41,7 @@ q01's minima were 5.1 to 5.6 before and 5.0 to 5.8 after. In `python -m bench.de
 | One pass per aggregate for all masks, with the conversion to DOUBLE inside it, and bytes for codes of up to 8 bits | All of q02's. Together they went from 44% to 36% of its profile; they were not timed apart. |
 | A set's bitmap travels without its zero bytes | Encoding sets went from 13% to under 3% of q06's profile. |
 | `shared_bitmaps` | q06 from 61 to 40 ms in the kernel benchmark |
+| Summaries read codes instead of 64-bit values; made after the tables above | q06 from 40 and 35 ms to 36 and 30 there, or 3.5 to 4.1 ns per row. The older side of those two runs had chunks of 2,048 rows. |
 
 ## Options
 
@@ -57,4 +58,4 @@ q01's minima were 5.1 to 5.6 before and 5.0 to 5.8 after. In `python -m bench.de
 
 - q02's rounded products and masked additions take 0.55 ns per row, at the throughput of the vector units. Unpacking takes 0.35, and calls per chunk 0.4.
 - From disk, a run costs a read per column, and a mean run has 2,500 rows. q02 is three times as expensive there, so its 4.4 bytes per row must stay in memory.
-- q06 still widens both columns to 64 bits and masks their groups in separate passes, which is 15% of its kernels.
+- q06 makes three scattered accesses per row: the industry, the bit and the counter. The program for it alone shares one word between the first two.

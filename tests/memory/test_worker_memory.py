@@ -91,5 +91,5 @@ def test_concurrent_large_queries_share_the_limit(cluster, reference):
 
 def test_state_that_cannot_spill_fails_only_its_query(client):
     with pytest.raises(duckdb.Error, match="LIMIT_EXCEEDED"):
-        client.execute("SELECT mode(amount) FROM wh.events").fetchall()
+        client.execute("SELECT entropy(amount) FROM wh.events").fetchall()
     assert client.execute("SELECT max(abs(id)) FROM wh.events").fetchall() == [(ROW_COUNT - 1,)]
