@@ -3,7 +3,7 @@
 **Problem.** Each of these queries cost far more than an equivalent one, because it compared all pairs or scanned all rows.
 
 **Method.** Task CPU milliseconds on a busy machine, the best of two or three runs, on 2 million rows. The text keys were timed on 48 million. The first four were not timed before
-their change on this machine; each had been reported at over 10 times its equivalent.
+their change on this machine. Their target is 10 times the equivalent query.
 
 | Query | Pass | Before | After | Equivalent query |
 |---|---|---|---|---|
