@@ -155,7 +155,7 @@ void StageBuilder::ChooseRelays(duckdb::LogicalOperator& plan) {
             fan_out += options_.estimate_fan_out ? options_.estimate_fan_out(pruning::DescribeScan(*scan))
                                                  : options_.worker_count;
         } else if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
-            fan_out += GetInputRowCount(input->input_id) / options_.max_gather_rows;
+            fan_out += GetInputRowCount(input->input_id) / std::max<uint64_t>(options_.max_gather_rows, 1);
         }
     });
     stage_plan_.set_uses_relays(fan_out > std::min<uint64_t>(kMaxSmallFanOut, options_.max_fan_out));
