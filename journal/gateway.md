@@ -48,3 +48,24 @@ The cached schemas would avoid it, but after a table's replacement they could gi
 - No BI tool has been run. Their generated SQL needs more of PostgreSQL's functions, such as `to_char`, and a decision on integer division.
 - One connection's crash or memory ends all. A supervisor with a process for each user would contain it.
 - `COPY FROM STDIN`, and savepoints that undo writes.
+
+## Review
+
+A review with psycopg and raw messages, on 2 workers and 2 coordinators, found these faults.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| 40 of 40 cancelled `COMMIT`s reported `57014` and were committed. So were 10 of 40 single `INSERT`s, 2 of 40 batches and 37 of 40 `CREATE TABLE`s. | The extension resolves the outcome, but DuckDB then throws for the interrupt. | Interrupts are deferred while a block ends. A single write reports `40003`. In 160 further attempts, no `57014` had a commit. |
+| After a table was replaced with its columns reordered, a named statement with a parameter sent values under the old names. | Names were not compared, because the rewrite put a parameter's value into them. | The rewrite keeps the names, and they are always compared. |
+| `$1 IS NULL OR price = $1` matched 1.25 for the text `1.254`. So did a tenth untyped parameter, and `VALUES (1), ($1)` rounded. | The guess was text, which DuckDB rounds as a literal. | One more binding with markers finds the type to which the text is cast. A first attempt looked for the constant's alias, which DuckDB does not set. |
+| A CTE named like a file or a catalog view was ignored. | The rewrite qualified every such name. | It skips the names of CTEs. |
+| `SET splitplan_batch_id = NULL` set the id `NULL`. | The word was read as text. | It resets the setting. |
+
+Reading the code found three more: a write was committed before its `RETURNING` rows could fail, `DISCARD ALL` committed the start of its batch, and describing an
+`IMPORT DATABASE` ran its statements.
+
+Three stay open. In `name = $1 OR price = $1`, which PostgreSQL refuses, the first cast decides, so the parameter stays text and is rounded.
+Running a single write in an implicit block would give its cancellation an exact outcome, but would lose the cluster's retry of conflicts and a repeated
+batch's first row count; the extension should instead report the outcome of an interrupted statement. A table named like a file is hidden because looking it up would send every file name to the cluster.
+
+No link, glob, `..` path, URL or `/proc` path read a marker file outside `--files`, and no statement wrote a file. A glob through a link does reveal whether a name exists outside, to the gateway's owner.

@@ -1,6 +1,8 @@
 // The messages of a Session. session_commands.cpp has its commands.
 #include "gateway/session.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace splitplan {
 namespace {
 
@@ -34,14 +36,20 @@ void Session::HandleMessage(const FrontendMessage& message, bool precedes_sync) 
     const bool ends_batch = is_sync || std::holds_alternative<QueryMessage>(message);
     skips_to_sync_ = false;
     precedes_sync_ = precedes_sync;
+    const uint64_t initial_autocommit_count = transaction_.GetAutocommitCount();
     control_.BeginWork(parameters_.GetStatementTimeout());
     try {
         std::visit([this](const auto& typed_message) { Handle(typed_message); }, message);
         control_.EndWork();
     } catch (const std::exception& exception) {
         SqlError error = SqlError::Convert(exception);
-        if (error.GetCode() == sqlstate::kQueryCanceled) {
-            error = control_.GetCancellationError().value_or(error);
+        if (const auto cause = control_.GetCancellationError(); cause && error.GetCode() == sqlstate::kQueryCanceled) {
+            // A client takes query_canceled to mean that the statement had no effect.
+            error =
+                transaction_.GetAutocommitCount() == initial_autocommit_count
+                    ? *cause
+                    : SqlError(sqlstate::kStatementCompletionUnknown,
+                               "{}; the write is outside a BEGIN block, and may have been committed", cause->what());
         }
         control_.EndWork();
         if (duckdb::ValidChecker::IsInvalidated(*database_.GetContext().db)) {
@@ -205,6 +213,9 @@ void Session::EndTransaction(bool commits) {
         EndTransaction(/*commits=*/false);
         throw;
     }
+    // After an interrupt, DuckDB reports an error even for a COMMIT that has succeeded.
+    control_.DeferInterrupts(true);
+    const absl::Cleanup resume_interrupts = [&] { control_.DeferInterrupts(false); };
     transaction_.End(commits);
     for (const auto& [name, portal] : portals_) {
         portal->is_committed = true;

@@ -43,8 +43,7 @@ Session::Tag Session::RunCommand(const QueryCommand& command, const Execution& e
     if (!portal.columns) {
         portal.columns = {result.names, result.types};
     }
-    // The generated name of a column with a parameter can depend on its value.
-    if (portal.values.empty() && portal.columns->names != result.names) {
+    if (portal.columns->names != result.names) {
         throw SqlError(sqlstate::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
     }
     if (execution.describes_rows) {
@@ -162,7 +161,7 @@ Session::Tag Session::RunCommand(const DeallocateCommand& command, const Executi
 }
 
 Session::Tag Session::RunCommand(const DiscardCommand& command, const Execution& execution) {
-    if (transaction_.IsExplicit()) {
+    if (transaction_.IsOpen()) {
         throw SqlError("25001", "DISCARD ALL cannot run inside a transaction block");
     }
     portals_.clear();

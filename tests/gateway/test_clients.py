@@ -178,6 +178,22 @@ def test_warehouse_table_hides_file_of_same_name(gateway, connection, files_dire
         (files_directory / "shipments.csv").unlink()
 
 
+@pytest.mark.parametrize("name", ['"route_plan.csv"', "pg_tables"])
+def test_cte_hides_file_and_catalog_view(connection, name):
+    cte = f"WITH {name} AS (SELECT 7 AS X)"
+    for sql in (f"{cte} FROM {name}", f"FROM ({cte} FROM (FROM {name}))", f"{cte} SELECT (FROM {name}) AS X"):
+        cursor = connection.execute(sql)
+        assert (cursor.description[0].name, cursor.fetchall()) == ("X", [(7,)])
+    connection.execute(f"CREATE TEMP TABLE t (x INTEGER); {cte} INSERT INTO t FROM {name}")
+    assert connection.execute("FROM t").fetchall() == [(7,)]
+
+
+def test_qualified_file_is_source_of_write(connection):
+    connection.execute("CREATE TEMP TABLE t AS FROM range(7)")
+    sql = "DELETE FROM t USING wh.files.route_plan WHERE range = files.route_plan.route_id"
+    assert connection.execute(sql).rowcount == 3
+
+
 def test_duckdb_listings_still_work(connection):
     assert ("shipments",) in connection.execute("SHOW TABLES").fetchall()
     assert [row[0] for row in connection.execute("DESCRIBE shipments")] == SHIPMENT_COLUMNS

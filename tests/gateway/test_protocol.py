@@ -86,6 +86,18 @@ def test_changed_result_columns_are_an_error(wire, change):
     assert wire.summarize_exchange(encode_bind(statement="s"), encode_execute(), SYNC) == ["2", "0A000", "Z"]
 
 
+def test_reordered_columns_of_statement_with_parameter_are_an_error(wire):
+    wire.exchange(encode_message(b"Q", "CREATE TEMP TABLE t AS SELECT 1 AS a, 2 AS b"))
+    sql = "WITH c AS (SELECT *, a = ANY($1) FROM t) SELECT *, $1::INTEGER[] FROM c"
+    wire.exchange(
+        encode_parse(sql, "s", [25]), encode_bind([b"{1}"], statement="s"), encode_message(b"D", b"P", ""), SYNC
+    )
+    messages = [encode_bind([b"{2,3}"], statement="s"), encode_execute(), SYNC]
+    assert wire.summarize_exchange(*messages) == ["2", "D", "SELECT 1", "Z"]
+    wire.exchange(encode_message(b"Q", "CREATE OR REPLACE TEMP TABLE t AS SELECT 2 AS b, 1 AS a"))
+    assert wire.summarize_exchange(*messages) == ["2", "0A000", "Z"]
+
+
 def test_failed_block_refuses_statements_and_rolls_back(connection, psycopg):
     connection.execute("CREATE TEMP TABLE t (x INTEGER)")
     connection.execute("BEGIN; INSERT INTO t VALUES (1)")

@@ -121,6 +121,20 @@ def test_text_without_type_takes_type_of_its_context(connection):
     assert connection.execute(sql + "shipment_id <> ALL(%s)", [[]]).fetchone() == (200000,)
 
 
+def test_text_is_not_rounded_where_duckdb_infers_no_type(connection):
+    sql = "SELECT count(*) FROM shipments WHERE %(charge)s IS NULL OR charge_usd = %(charge)s"
+    assert connection.execute(sql, {"charge": "99.715"}).fetchone() == (0,)
+    assert connection.execute(sql, {"charge": "99.72"}).fetchone() == (20,)
+    assert connection.execute("VALUES (1), (%s)", ["2.125"]).fetchall() == [(1,), (Decimal("2.125"),)]
+    sql = "SELECT count(*) FROM shipments WHERE " + "%s IS NULL OR " * 9 + "charge_usd = %s"
+    assert connection.execute(sql, ["99.715"] * 10).fetchone() == (0,)
+
+
+def test_array_that_no_decimal_holds_is_refused(connection, psycopg):
+    with pytest.raises(psycopg.DataError, match="no DECIMAL"):
+        connection.execute("SELECT %s", [[Decimal("1E+30"), Decimal("1E-20")]])
+
+
 @pytest.mark.parametrize(
     "text", ["'; DROP TABLE t; --", "2026-10-01 00:10:00+02", "{a, b}", "1.50", r"\x41", "pg_catalog.x"]
 )

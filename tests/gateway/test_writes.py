@@ -95,6 +95,52 @@ def test_batch_id_from_parameter_makes_write_repeatable(connection):
     assert connection.execute("SELECT count(*) FROM feed").fetchone() == (4,)
 
 
+def test_null_resets_batch_id(connection):
+    connection.execute("SET splitplan_batch_id = 'a'; SET splitplan_batch_id = NULL")
+    assert connection.execute("SELECT current_setting('splitplan_batch_id')").fetchone() == (None,)
+
+
+@pytest.mark.parametrize("timeout_milliseconds", [1, 20, 60])
+@pytest.mark.parametrize(
+    ("preparation", "sql", "can_be_unknown"),
+    [
+        ("BEGIN; INSERT INTO raced VALUES (1);", "COMMIT", False),
+        ("", "INSERT INTO raced VALUES (1); SELECT 1", False),
+        ("", "INSERT INTO raced VALUES (1)", True),
+    ],
+)
+def test_write_reported_as_cancelled_has_no_effect(
+    gateway, connection, psycopg, preparation, sql, can_be_unknown, timeout_milliseconds
+):
+    """The timeout can expire before, during or after the commit. The report must be true in each case."""
+    connection.execute("CREATE OR REPLACE TABLE raced (x INTEGER)")
+    with gateway.connect() as writer:
+        writer.execute(f"{preparation} SET statement_timeout = {timeout_milliseconds}")
+        try:
+            writer.execute(sql)
+            expected_counts = [1]
+        except psycopg.errors.QueryCanceled:
+            expected_counts = [0]
+        except psycopg.errors.StatementCompletionUnknown:
+            expected_counts = [0, 1] if can_be_unknown else []
+        writer.close()
+    assert connection.execute("SELECT count(*) FROM raced").fetchone()[0] in expected_counts
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT INTO r VALUES (1) RETURNING TIMESTAMP_NS '2026-01-02 03:04:05.000000006'",
+        "INSERT INTO r VALUES (1); DISCARD ALL; FROM absent",
+    ],
+)
+def test_failed_statement_commits_nothing(connection, psycopg, sql):
+    connection.execute("CREATE TABLE memory.r (x INTEGER)")
+    with pytest.raises(psycopg.Error):
+        connection.execute(sql)
+    assert connection.execute("FROM r").fetchall() == []
+
+
 def test_reader_cannot_write_with_token_of_gateway(warehouse, psycopg):
     with (
         run_gateway(warehouse) as gateway,

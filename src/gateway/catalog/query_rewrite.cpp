@@ -8,6 +8,7 @@
 #include <duckdb/parser/statement/list.hpp>
 #include <duckdb/parser/statement/merge_into_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
+#include <duckdb/parser/tableref/showref.hpp>
 
 #include <map>
 #include <set>
@@ -64,6 +65,13 @@ std::string GetFunctionName(const duckdb::ParsedExpression& expression) {
     return call != nullptr && !call->is_operator && call->schema.empty() ? call->function_name : "";
 }
 
+bool ContainsStar(const duckdb::ParsedExpression& expression) {
+    bool has_star = expression.GetExpressionType() == ExpressionType::STAR;
+    duckdb::ParsedExpressionIterator::EnumerateChildren(
+        expression, [&](const duckdb::ParsedExpression& child) { has_star = has_star || ContainsStar(child); });
+    return has_star;
+}
+
 class QueryRewriter {
 public:
     QueryRewriter(const RewriteOptions& options, bool has_similar_to)
@@ -72,21 +80,31 @@ public:
     [[nodiscard]] bool HasCatalogRelation() const { return has_catalog_relation_; }
 
     void RewriteStatement(duckdb::SQLStatement& statement) {
+        has_parameters_ = has_parameters_ || !statement.named_param_map.empty();
         if (auto* select = dynamic_cast<duckdb::SelectStatement*>(&statement)) {
             RewriteNode(*select->node);
         } else if (auto* explain = dynamic_cast<duckdb::ExplainStatement*>(&statement)) {
             RewriteStatement(*explain->stmt);
         } else if (auto* insert = dynamic_cast<duckdb::InsertStatement*>(&statement)) {
             RemoveDatabaseName(insert->catalog, insert->schema);
+            RewriteCtes(insert->cte_map);
             RewriteIfPresent(insert->select_statement);
         } else if (auto* update = dynamic_cast<duckdb::UpdateStatement*>(&statement)) {
+            RewriteCtes(update->cte_map);
             RewriteTable(*update->table);
+            RewriteIfPresent(update->from_table);
             RewriteIfPresent(update->set_info->condition);
         } else if (auto* deletion = dynamic_cast<duckdb::DeleteStatement*>(&statement)) {
+            RewriteCtes(deletion->cte_map);
             RewriteTable(*deletion->table);
+            for (const auto& table : deletion->using_clauses) {
+                RewriteIfPresent(table);
+            }
             RewriteIfPresent(deletion->condition);
         } else if (auto* merge = dynamic_cast<duckdb::MergeIntoStatement*>(&statement)) {
+            RewriteCtes(merge->cte_map);
             RewriteTable(*merge->target);
+            RewriteIfPresent(merge->source);
         } else if (auto* drop = dynamic_cast<duckdb::DropStatement*>(&statement)) {
             RemoveDatabaseName(drop->info->catalog, drop->info->schema);
         } else if (auto* alter = dynamic_cast<duckdb::AlterStatement*>(&statement)) {
@@ -112,26 +130,56 @@ private:
         }
     }
 
-    void RewriteNode(duckdb::QueryNode& node) {
-        RewriteSelectLists(node);
-        // The names of files must be known before the column references that use them.
-        duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren(
-            node, [](ParsedPointer&) {}, [&](duckdb::TableRef& table) { RewriteTable(table); });
-        duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren(
-            node, [&](ParsedPointer& expression) { RewriteExpression(expression); });
+    void RewriteIfPresent(const duckdb::unique_ptr<duckdb::TableRef>& table) {
+        if (table) {
+            RewriteChildren(*table, duckdb::ParsedExpressionIterator::EnumerateTableRefChildren);
+        }
     }
 
-    void RewriteSelectLists(duckdb::QueryNode& node) const {
+    void RewriteCtes(const duckdb::CommonTableExpressionMap& ctes) {
+        for (const auto& [name, cte] : ctes.map) {
+            cte_names_.insert(name);
+            RewriteIfPresent(cte->query);
+        }
+    }
+
+    void RewriteNode(duckdb::QueryNode& node) {
+        RewriteSelectLists(node);
+        RewriteChildren(node, duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren);
+    }
+
+    /// The names of CTEs must be known before the tables, and those of files before the columns that use them.
+    template <typename Tree, typename Enumerator>
+    void RewriteChildren(Tree& tree, const Enumerator& enumerate_children) {
+        const auto skip = [](auto&) {};
+        enumerate_children(tree, skip, [&](duckdb::TableRef& table) {
+            if (auto* subquery = dynamic_cast<duckdb::SubqueryRef*>(&table)) {
+                RewriteSelectLists(*subquery->subquery->node);
+            }
+        });
+        enumerate_children(tree, skip, [&](duckdb::TableRef& table) { RewriteTable(table); });
+        enumerate_children(tree, [&](ParsedPointer& expression) { RewriteExpression(expression); }, skip);
+    }
+
+    /// Also records the names of the CTEs.
+    void RewriteSelectLists(duckdb::QueryNode& node) {
+        for (const auto& [name, cte] : node.cte_map.map) {
+            cte_names_.insert(name);
+            RewriteSelectLists(*cte->query->node);
+        }
         if (auto* operation = dynamic_cast<duckdb::SetOperationNode*>(&node)) {
             RewriteSelectLists(*operation->left);
             RewriteSelectLists(*operation->right);
+        } else if (auto* recursion = dynamic_cast<duckdb::RecursiveCTENode*>(&node)) {
+            RewriteSelectLists(*recursion->left);
+            RewriteSelectLists(*recursion->right);
         } else if (auto* cte = dynamic_cast<duckdb::CTENode*>(&node)) {
+            RewriteSelectLists(*cte->query);
             RewriteSelectLists(*cte->child);
         } else if (auto* select = dynamic_cast<duckdb::SelectNode*>(&node)) {
             for (ParsedPointer& item : select->select_list) {
                 const std::string function_name = GetFunctionName(*item);
-                const bool is_renamed = !item->HasAlias() && (options_.reads_catalog || IsCatalogMacro(function_name));
-                const std::string alias = is_renamed ? function_name : item->GetAlias();
+                const std::string alias = ChooseAlias(*item, function_name);
                 if (options_.reads_catalog && function_name == "generate_series") {
                     item->ClearAlias();
                     item = MakeCall("unnest", std::move(item));
@@ -139,6 +187,20 @@ private:
                 item->SetAlias(alias);
             }
         }
+    }
+
+    [[nodiscard]] std::string ChooseAlias(const duckdb::ParsedExpression& item,
+                                          const std::string& function_name) const {
+        if (item.HasAlias()) {
+            return item.GetAlias();
+        }
+        if (!function_name.empty() && (options_.reads_catalog || IsCatalogMacro(function_name))) {
+            return function_name;
+        }
+        // The rewrite can replace a parameter with its value, but a prepared statement must keep its column names.
+        const std::string text = has_parameters_ && !ContainsStar(item) ? item.ToString() : "";
+        return item.GetExpressionType() != ExpressionType::COLUMN_REF && text.find('$') != std::string::npos ? text
+                                                                                                             : "";
     }
 
     /// Tools qualify a name with the database of their connection, and its schemas are DuckDB's catalogs.
@@ -153,9 +215,10 @@ private:
         if (auto* base = dynamic_cast<duckdb::BaseTableRef*>(&table)) {
             RemoveDatabaseName(base->catalog_name, base->schema_name);
             // A qualified name also saves asking the cluster whether it has such a table.
-            if (base->schema_name.empty() && IsCatalogRelation(base->table_name)) {
+            const bool can_qualify = base->schema_name.empty() && !cte_names_.contains(base->table_name);
+            if (can_qualify && IsCatalogRelation(base->table_name)) {
                 base->schema_name = kPgCatalog;
-            } else if (base->schema_name.empty() && IsDataFileName(base->table_name)) {
+            } else if (can_qualify && IsDataFileName(base->table_name)) {
                 base->catalog_name = kFilesCatalog;
                 base->schema_name = DEFAULT_SCHEMA;
             } else if (base->schema_name == kFilesCatalog) {
@@ -163,8 +226,8 @@ private:
             }
             has_catalog_relation_ = has_catalog_relation_ || base->schema_name == kPgCatalog ||
                                     duckdb::StringUtil::CIEquals(base->schema_name, "information_schema");
-        } else if (auto* subquery = dynamic_cast<duckdb::SubqueryRef*>(&table)) {
-            RewriteSelectLists(*subquery->subquery->node);
+        } else if (auto* show = dynamic_cast<duckdb::ShowRef*>(&table); show != nullptr && show->query) {
+            RewriteNode(*show->query);
         } else if (auto* function = dynamic_cast<duckdb::TableFunctionRef*>(&table);
                    function != nullptr && options_.reads_catalog) {
             const std::string name = GetFunctionName(*function->function);
@@ -188,7 +251,7 @@ private:
         } else if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
                    cast != nullptr && cast->cast_type.id() == duckdb::LogicalTypeId::USER) {
             RewriteCatalogCast(expression);
-        } else if (cast != nullptr && cast->cast_type.id() == duckdb::LogicalTypeId::LIST) {
+        } else if (cast != nullptr && cast->cast_type.id() == duckdb::LogicalTypeId::LIST && !cast->try_cast) {
             if (const auto text = FindText(*cast->child); text && text->starts_with('{')) {
                 cast->child = MakeConstant(duckdb::Value::LIST(duckdb::LogicalType::VARCHAR, ParseArrayText(*text)));
             }
@@ -283,7 +346,8 @@ private:
         auto* select = dynamic_cast<duckdb::SelectNode*>(subquery.subquery->node.get());
         if (subquery.subquery_type != duckdb::SubqueryType::ANY ||
             subquery.comparison_type != ExpressionType::COMPARE_EQUAL || select == nullptr ||
-            select->from_table->type != duckdb::TableReferenceType::EMPTY_FROM) {
+            select->from_table->type != duckdb::TableReferenceType::EMPTY_FROM || select->where_clause ||
+            !select->modifiers.empty()) {
             return nullptr;
         }
         const auto* call = FindCall(*select->select_list[0], "unnest");
@@ -310,8 +374,10 @@ private:
 
     const RewriteOptions& options_;
     bool has_similar_to_;  ///< DuckDB parses it as it does the operator ~.
+    bool has_parameters_ = false;
     bool has_table_ = false;
     bool has_catalog_relation_ = false;
+    duckdb::case_insensitive_set_t cte_names_;  ///< Of all scopes.
     duckdb::case_insensitive_set_t file_table_names_;
 };
 

@@ -30,7 +30,8 @@ QueryDescription QueryRunner::DescribeQuery(const Statement& statement,
 std::shared_ptr<ResultCursor> QueryRunner::StartQuery(const Statement& statement, const ParameterValues& values,
                                                       bool is_last_in_batch) {
     auto query = ExpandStatement(statement, values);
-    if (!is_last_in_batch && query->type != duckdb::StatementType::SELECT_STATEMENT) {
+    // Sending the rows of a RETURNING clause can fail too.
+    if ((!is_last_in_batch || statement.has_returning) && query->type != duckdb::StatementType::SELECT_STATEMENT) {
         transaction_.Begin(/*is_explicit=*/false);
     }
     return RunStatement(std::move(query), values);
@@ -41,8 +42,10 @@ duckdb::unique_ptr<duckdb::SQLStatement> QueryRunner::ExpandStatement(const Stat
     duckdb::vector<duckdb::unique_ptr<duckdb::SQLStatement>> parts;
     parts.push_back(statement.query->Copy());
     database_.AcquireConnection().context->HandlePragmaStatements(parts);
-    if (parts.empty()) {
-        throw SqlError(sqlstate::kFeatureNotSupported, "the PRAGMA expands to no statement");
+    // The statements of IMPORT DATABASE would not be atomic, and a Describe message would run them.
+    if (parts.size() != 1 && statement.query->type == duckdb::StatementType::PRAGMA_STATEMENT) {
+        throw SqlError(sqlstate::kFeatureNotSupported, "the statement expands to {} statements; use `splitplan sql`",
+                       parts.size());
     }
     for (auto& part : parts) {
         RequirePermittedStatement(*part);
@@ -77,7 +80,7 @@ std::shared_ptr<ResultCursor> QueryRunner::RunStatement(duckdb::unique_ptr<duckd
     }
     // DuckDB does not list a temporary table as modified.
     if (pending->statement_type != duckdb::StatementType::SELECT_STATEMENT || !modified_databases.empty()) {
-        transaction_.RecordWrite();
+        transaction_.RecordWrite(modified_databases.contains(kWarehouseCatalog));
     }
     return database_.OpenCursor(*pending);
 }

@@ -25,7 +25,7 @@ public:
                                              bool is_last_in_batch);
 
 private:
-    /// Returns the statement to run. A PIVOT or PRAGMA expands to several, and this runs all but the last.
+    /// Returns the statement to run. A PIVOT expands to several, and this runs all but the last.
     duckdb::unique_ptr<duckdb::SQLStatement> ExpandStatement(const Statement& statement, const ParameterValues& values);
     std::shared_ptr<ResultCursor> RunStatement(duckdb::unique_ptr<duckdb::SQLStatement> statement,
                                                const ParameterValues& values);

@@ -33,6 +33,14 @@ void SessionControl::Terminate() {
     InterruptWork(State::kCancelled);
 }
 
+void SessionControl::DeferInterrupts(bool is_deferred) {
+    const MutexLock lock(mutex_);
+    defers_interrupts_ = is_deferred;
+    if (is_deferred && state_ > State::kBusy && !is_terminated_ && context_ != nullptr) {
+        context_->interrupted = false;
+    }
+}
+
 std::optional<SqlError> SessionControl::GetCancellationError() const {
     const MutexLock lock(mutex_);
     if (state_ <= State::kBusy) {
@@ -60,7 +68,7 @@ duckdb::shared_ptr<duckdb::DatabaseInstance> SessionControl::Supervise() {
 void SessionControl::InterruptWork(State reason) {
     if (state_ != State::kIdle) {
         state_ = reason;
-        if (context_ != nullptr) {
+        if (context_ != nullptr && (is_terminated_ || !defers_interrupts_)) {
             context_->Interrupt();
         }
     }

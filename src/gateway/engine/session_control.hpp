@@ -27,6 +27,9 @@ public:
     void CancelWork();
     /// Also cancels all later work.
     void Terminate();
+    /// While `is_deferred` is set, only Terminate interrupts DuckDB. Other cancellations apply to the work that
+    /// follows.
+    void DeferInterrupts(bool is_deferred);
     /// Returns query_canceled if the current work has been cancelled.
     [[nodiscard]] std::optional<SqlError> GetCancellationError() const;
     /// Throws that error.
@@ -46,6 +49,7 @@ private:
     State state_ ABSL_GUARDED_BY(mutex_) = State::kIdle;
     Clock::time_point deadline_ ABSL_GUARDED_BY(mutex_);
     bool is_supervised_ ABSL_GUARDED_BY(mutex_) = false;
+    bool defers_interrupts_ ABSL_GUARDED_BY(mutex_) = false;
     bool is_terminated_ ABSL_GUARDED_BY(mutex_) = false;
 };
 

@@ -11,6 +11,7 @@ class TransactionBlock {
 public:
     explicit TransactionBlock(SessionDatabase& database) : database_(database) {}
 
+    [[nodiscard]] bool IsOpen() const { return is_open_; }
     [[nodiscard]] bool IsExplicit() const { return is_explicit_; }
     [[nodiscard]] bool HasFailed() const { return has_failed_; }
     /// Returns the status of ReadyForQuery.
@@ -22,7 +23,13 @@ public:
     void End(bool commits);
     /// An explicit block then accepts only its end or a rollback to a savepoint.
     void RecordFailure() { has_failed_ = is_explicit_; }
-    void RecordWrite() { ++write_count_; }
+    /// Must precede the execution of a statement that can write.
+    void RecordWrite(bool changes_warehouse) {
+        ++write_count_;
+        autocommit_count_ += changes_warehouse && !is_open_ ? 1 : 0;
+    }
+    /// Returns the number of started statements that the cluster commits by itself.
+    [[nodiscard]] uint64_t GetAutocommitCount() const { return autocommit_count_; }
 
     void CreateSavepoint(const std::string& name);
     void ReleaseSavepoint(const std::string& name);
@@ -42,6 +49,7 @@ private:
     bool is_explicit_ = false;
     bool has_failed_ = false;
     uint64_t write_count_ = 0;
+    uint64_t autocommit_count_ = 0;
     std::vector<Savepoint> savepoints_;
 };
 

@@ -23,7 +23,8 @@ struct QueryDescription {
 };
 
 /// Gives each parameter of `query` that has neither a type nor a value the type that its context implies. Where DuckDB
-/// infers none, that is the first of text, a number and a timestamp with which `query` binds.
+/// infers none, that is the first of text, a number and a timestamp with which `query` binds. Text that the
+/// query converts takes the type of that conversion.
 QueryDescription InferTypes(duckdb::ClientContext& context, const duckdb::SQLStatement& query,
                             const std::vector<ParameterDescription>& parameters);
 

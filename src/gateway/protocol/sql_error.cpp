@@ -61,7 +61,7 @@ std::string_view GetDuckDbErrorState(duckdb::ExceptionType type, std::string_vie
 std::string_view GetClusterErrorState(const Error& error) {
     using enum ErrorCode;
     if (error.IsRetryable()) {
-        return error.GetCode() == kCommitResultUnknown ? "40003" : "40001";
+        return error.GetCode() == kCommitResultUnknown ? sqlstate::kStatementCompletionUnknown : "40001";
     }
     switch (error.GetCode()) {
         case kQueryFailed: {  // Its message is that of DuckDB on a worker.

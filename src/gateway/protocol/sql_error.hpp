@@ -25,6 +25,7 @@ inline constexpr std::string_view kInvalidPassword = "28P01";
 inline constexpr std::string_view kInvalidCursorName = "34000";
 inline constexpr std::string_view kInvalidSavepointSpecification = "3B001";
 inline constexpr std::string_view kInsufficientPrivilege = "42501";
+inline constexpr std::string_view kStatementCompletionUnknown = "40003";
 inline constexpr std::string_view kSyntaxError = "42601";
 inline constexpr std::string_view kDuplicateCursor = "42P03";
 inline constexpr std::string_view kDuplicatePreparedStatement = "42P05";

@@ -125,9 +125,10 @@ Statement ParseDuckDbStatement(Tokens tokens) {
     }
     statement.tag = ChooseCommandTag(tokens, query->type);
     statement.is_select = query->type == duckdb::StatementType::SELECT_STATEMENT;
-    statement.can_return_rows =
-        statement.tag == "SELECT" || statement.tag == "EXPLAIN" || statement.tag == "EXECUTE" ||
+    statement.has_returning =
         std::ranges::any_of(tokens, [](const SqlToken& token) { return token.Matches("returning"); });
+    statement.can_return_rows = statement.tag == "SELECT" || statement.tag == "EXPLAIN" || statement.tag == "EXECUTE" ||
+                                statement.has_returning;
     statement.has_parameter_arithmetic =
         std::ranges::adjacent_find(tokens, [](const SqlToken& left, const SqlToken& right) {
             const auto is_operator = [](const SqlToken& token) {
@@ -220,7 +221,7 @@ SetCommand ReadSetCommand(TokenReader& reader) {
     SetCommand command{.name = ReadParameterName(reader), .is_local = is_local};
     reader.TryReadAny({"=", "to"});
     command.has_parameter = reader.TryRead("$1");
-    if (!command.has_parameter && !reader.TryReadAny({"default", "local"})) {
+    if (!command.has_parameter && !reader.TryReadAny({"default", "local", "null"})) {
         if (std::ranges::any_of(reader.GetRemainder(), [](const SqlToken& token) {
                 return token.text.starts_with('$') || token.text.starts_with('?');
             })) {

@@ -66,6 +66,7 @@ struct Statement {
     bool reads_catalog = false;             ///< Whether `query` names a view of pg_catalog or information_schema.
     bool is_select = false;                 ///< Whether `query` is a SELECT or a PIVOT.
     bool can_return_rows = false;           ///< If false, `query` does not.
+    bool has_returning = false;             ///< Whether `query` has a RETURNING clause.
     bool has_parameter_arithmetic = false;  ///< Whether a $n is an operand of + - * / or %.
     size_t parameter_count = 0;             ///< The highest n of a $n.
 };

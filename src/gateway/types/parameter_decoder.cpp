@@ -162,6 +162,14 @@ Value DecodeArray(duckdb::ClientContext& context, const WireType& element_type, 
         values.push_back(DecodeParameter(context, {.element = &element_type}, is_binary, element));
         common_type = duckdb::LogicalType::ForceMaxLogicalType(common_type, values.back().type());
     }
+    for (const Value& value : values) {
+        if (common_type.id() == LogicalTypeId::DECIMAL && !value.IsNull() &&
+            value.type().id() == LogicalTypeId::DECIMAL &&
+            value.DefaultCastAs(common_type).DefaultCastAs(value.type()) != value) {
+            throw SqlError(sqlstate::kFeatureNotSupported,
+                           "no DECIMAL holds both {} and the other elements of its array", value.ToString());
+        }
+    }
     return Value::LIST(common_type, std::move(values));
 }
 
