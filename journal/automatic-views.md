@@ -80,9 +80,47 @@ A view without a time key now links parts up to an eighth of its table instead o
 instead of 340 times. Without a limit, one discard would uncover the whole table. A part's size follows the workers' threads instead of their number, and is no longer capped at 2 Gi rows.
 Only the planner's unit tests cover these sizes.
 
-Not built: one scan for all new views, which needs a query with several results.
-
 ## Fuzzing
 
 `fuzzer.views --first-seed 501 --seed-count 6 --change-count 24 --query-count 50` found no difference in 7,200 queries. 3,252 read a view and 546 an automatic
 one, and 42 parts were corrected. Two more seeds, in which most changes were corrections, had no difference in 1,500 queries and 93 corrected parts.
+
+## First builds under load
+
+On [ten separate workers](time-at-0a57eda3.md), the advisor waited for minutes for samples that queued behind long queries, and 310 s of peak load built a third of two views.
+
+`python -m bench.dense.view_builds` gives worker CPU nanoseconds per base row, for 24 million rows in 14 days on two workers. Each cell is one run at a load average of about 85. The cold builds
+run in this order, and each downloads only the columns that the earlier ones lacked.
+
+| View | Cold, before | After | Warm, before | After |
+|---|---|---|---|---|
+| By route and day | 144 | 88 | 39 | 21 |
+| By route and carrier | 57 | 79 | 32 | 57 |
+| Lost shipments | 347 | 307 | 34 | 23 |
+| Top 100 by route and week | 94 | 81 | 91 | 75 |
+
+**The floor is the download:** about 400 of the 555 cold nanoseconds, and most of that is `tracking_code`. The queries themselves download the columns of the days that they read.
+The first and third warm figures are mostly the fixed cost of each query's write task. The second view got slower here, because its two windows are now merged.
+
+| Change | Reason, and own gain where it was measured |
+|---|---|
+| Samples run on their own thread, and a pass waits 5 s for them | A view of known size is created even if no sample ends. |
+| Samples and first builds are urgent | They get about half of a worker instead of 15%. |
+| Only the newest rows that the scans read are urgent | 31% of the slice for the top 100, and 63% for the lost rows. The rest is cold and read by nobody, so it runs a quarter of the time on the share for maintenance. |
+| A table's new views share windows of 4 Mi to 64 Mi rows per thread | All read a segment at about the same time, so it is downloaded once even if the disk cache is small. |
+| A task covers many periods if its output is small | A daily view of the slice took 214 queries. This is the gain of the first and third view. |
+| A threshold per run for the top 100 | Its query alone took 40, 44 and 43 ns per row without, and 30, 29 and 28 with it. |
+| A query counts after 5 s | A scheduler can defer q10 for minutes, which also deferred its view. |
+
+**Not built: one query with several results.** Each view has its own fused kernel and a scan fuses one, so the views would share only the read of the cached route, time and charge columns.
+
+With 150 queries in flight and the writer, on the slice 1/12,000 with two workers, the three batches of views were created 62, 77 and 87 s after the first query, and each was built within 4 s. The first 60 s are
+`min_recurrence_seconds`. That is one run, whose answers were not checked, with 7% of the slice 1/64's rows per worker.
+
+**A failure.** The first version never finished the top 100. `VisitTree` tests all children of a node before it enters one, so counting rows through it skipped recent subtrees.
+The earlier code had the same defect, but hid it by moving on to older rows.
+
+## Dashboards on more rows per day
+
+The 62% above came from the slice's size. `python -m bench.adhoc.view_rows` has 1.7 million rows a day, but only 14 days, which is less than many of the ranges. After 150 s of the tuning half from one client, nine views took 4.0% of the table,
+and 150 dashboard requests read **6.9%** of the rows that they read without views, with equal answers. a08 found no view, and a07 read 68%; the others read under 8%. The advisor's choices were not changed for this.
