@@ -55,7 +55,7 @@ bool OperatorMemory::Reservation::UpdateUsage(uint64_t required_bytes) {
         return true;
     }
     const std::scoped_lock lock(memory_.mutex_);
-    required_bytes_ = std::min(required_bytes, memory_.grant_bytes_);
+    required_bytes_ = required_bytes;
     if (!arrival_time_) {
         arrival_time_ = Clock::now();
         memory_.large_reservations_.push_back(this);
@@ -106,6 +106,9 @@ bool OperatorMemory::Reservation::TryAdmit() {
     }
     if (LacksGrant()) {
         return false;
+    }
+    if (grant_time_) {
+        required_bytes_ = std::min(required_bytes_, memory_.grant_bytes_);
     }
     if (required_bytes_ > held_bytes_ && CountClaimedBytes() > memory_.capacity_bytes_) {
         return false;

@@ -21,7 +21,7 @@ namespace splitplan {
 /// a reserve for short queries, which also use whatever the holders do not.
 ///
 /// A task that does not fit waits, and revokes the memory of lower-ranked tasks, which start again. So the first task
-/// in rank order always makes progress. A short query's task that does not fit beside the grants is confined: it starts
+/// in rank order always makes progress. A short query's task that outgrows the reserve is confined: it starts
 /// again and spills within the reserve. See journal/memory-in-rank-order.md. Thread-safe.
 class OperatorMemory {
     using Clock = std::chrono::steady_clock;
@@ -87,7 +87,7 @@ public:
         OperatorMemory& memory_;
         const QueryUsage* query_;
         std::function<void()> on_revoked_;
-        uint64_t required_bytes_ = 0;  ///< At most `grant_bytes_`.
+        uint64_t required_bytes_ = 0;  ///< With a grant, at most `grant_bytes_`.
         uint64_t held_bytes_ = 0;
         std::optional<Clock::time_point> arrival_time_;  ///< Set once it is in `large_reservations_`.
         std::optional<Clock::time_point> grant_time_;    ///< Set while it holds a grant.

@@ -89,6 +89,16 @@ TEST(OperatorMemoryTest, ShortQueriesUseWhatTheHolderOfAGrantDoesNot) {
     EXPECT_FALSE(tasks.back().UpdateUsage(110 << 20));
 }
 
+TEST(OperatorMemoryTest, CountsAllMemoryOfATaskWithoutAGrant) {
+    OperatorMemory memory(12ULL << 30, 16, 1h);  // A reserve of 4 GiB, and grants of 512 MiB.
+    const QueryUsage query;
+    std::list<Reservation> tasks;
+    for (int index = 0; index < 12; ++index) {
+        EXPECT_TRUE(tasks.emplace_back(memory, &query).UpdateUsage(1 << 30));
+    }
+    EXPECT_FALSE(tasks.emplace_back(memory, &query).UpdateUsage(1 << 30));
+}
+
 TEST(OperatorMemoryTest, FirstOfTheWaitingTasksRevokesTheLast) {
     OperatorMemory memory(kCapacityBytes, 1, 1h);
     const QueryUsage query;
