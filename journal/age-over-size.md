@@ -77,7 +77,7 @@ with the views built and beside a full build and test run. The contention runs w
 | Beside 30 cold scans | 54, 293 | **80, 609** |
 | Cold scans per second | 6.6 | 8.3 |
 
-In the test that had failed, the slowest short query took 5.0 to 5.6 s in four runs, against 4.8 s in one run with classes. What changed is that its neighbours in size take as long, instead of 22 s.
+In the test that had failed, the slowest short query took 5.0 to 5.6 s in four runs and 9.0 s in a fifth beside a full build and test run, against 4.8 s in one run with classes. What changed is that its neighbours in size take as long, instead of 22 s.
 
 ## Open: cold caches
 

@@ -15,7 +15,7 @@ The worker has 2 threads, a reserve of 225 MiB and one grant of 450 MiB. All row
 | The smallest query first | Timeout | **Livelock.** A query's size grows as it runs, so each task evicted the one that was furthest ahead, up to 21 times |
 | Size classes of a factor of 4, and the oldest first within one. Started tasks run before others start behind a waiting one | Timeout; 10.7 | Queries of 17 ms counted as long, because they were deferred. Endless ones borrowed 366 MiB each |
 | Deferral only multiplies the size. A short task needs a grant beyond three quarters of the reserve, or spills | Timeout | The aggregates were expected to be a tenth of their size, so each was demoted halfway, and the next one started |
-| **The same, with expectations corrected by the user's own earlier runs** | **7.1; 6.6** | |
+| **The same, with expectations corrected by the user's own earlier runs** | **7.1; 6.6; timeout** | Not logged. The timeout was beside a full build and test run, so [the bug](bugs/short_query_waits_for_memory.md) remains open |
 
 So memory could not be fixed alone: how many tasks hold it depends on how stable the order of the CPU is.
 
