@@ -120,6 +120,9 @@ With 150 queries in flight and the writer, on the slice 1/12,000 with two worker
 **A failure.** The first version never finished the top 100. `VisitTree` tests all children of a node before it enters one, so counting rows through it skipped recent subtrees.
 The earlier code had the same defect, but hid it by moving on to older rows.
 
+**A wrong guess:** upkeep is small, so it can run as an ordinary query. On 40 overloaded workers a view stayed at 99.7% for over 90 s, and its 25 million uncovered rows cost each query 105 to 140 ms against 2 to 8 ms for the view.
+The probable cause is that the first build ends at 99%, and the scheduler deferred the rest. The upkeep of an urgent view is now urgent too. Its effect there is not measured.
+
 ## Dashboards on more rows per day
 
 The 62% above came from the slice's size. `python -m bench.adhoc.view_rows` has 1.7 million rows a day, but only 14 days, which is less than many of the ranges. After 150 s of the tuning half from one client, nine views took 4.0% of the table,

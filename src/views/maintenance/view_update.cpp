@@ -65,10 +65,11 @@ private:
         if (request_.scope == UpdateScope::kBacklog) {
             return ViewPriority::kBackground;
         }
-        if (!IsInFirstBuild(table_, view_)) {
-            return ViewPriority::kQuery;
+        // Frequent queries scan each uncovered row, and an overloaded worker would defer an ordinary query of them.
+        if (view_.urgent_row_count() > 0) {
+            return ViewPriority::kUrgent;
         }
-        return view_.urgent_row_count() > 0 ? ViewPriority::kUrgent : ViewPriority::kBackground;
+        return IsInFirstBuild(table_, view_) ? ViewPriority::kBackground : ViewPriority::kQuery;
     }
 
     /// It depends only on the covered rows until the end of an urgent build, so new views of a table share it.
@@ -80,7 +81,7 @@ private:
         const uint64_t min_row_count = kFirstWindowRowCountPerThread * thread_count_;
         const uint64_t row_count =
             std::clamp(kWindowGrowthFactor * covered_row_count, min_row_count, kLargePartCount * max_part_row_count_);
-        return ChoosePriority() == ViewPriority::kUrgent
+        return IsInFirstBuild(table_, view_) && view_.urgent_row_count() > 0
                    ? std::min(row_count, view_.urgent_row_count() - covered_row_count + min_row_count)
                    : row_count;
     }
