@@ -12,6 +12,7 @@
 #include "placement/client_calls.hpp"
 #include "placement/distinct_estimates.hpp"
 #include "placement/raw_downloads.hpp"
+#include "placement/remote_write.hpp"
 #include "placement/site_assignment.hpp"
 #include "placement/subtree_copies.hpp"
 #include "plan/column_references.hpp"
@@ -160,7 +161,8 @@ private:
                              MakeFinder(budget && options_.has_default_budget))) {
             consumers.budget = budget;
         }
-        consumers.drops_rows |= CanDropRows(*node);
+        // A write sends none of its rows to the client.
+        consumers.drops_rows |= CanDropRows(*node) || dynamic_cast<LogicalRemoteWrite*>(node.get()) != nullptr;
         consumers.can_need_values = consumers.can_need_values || (!options_.can_upload_values && CanNeedValues(*node));
         consumers = is_portable ? consumers : Consumers();
         const size_t child_count = node->type == LOGICAL_RECURSIVE_CTE ? 1 : node->children.size();

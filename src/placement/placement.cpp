@@ -128,6 +128,7 @@ ArgumentDownloads MinimizeDownloads(duckdb::Binder& binder, Plan& plan, const Pl
             argument_downloads = TabulateClientFunctions(binder, plan, options);
         });
     }
+    MoveCtesBelowWrite(plan);
     if (has_client_function || has_copies) {
         PruneUnusedColumns(binder.context, *plan);
     }

@@ -137,6 +137,17 @@ bool ContainsRemoteWrite(duckdb::LogicalOperator& plan) {
         plan, [](duckdb::LogicalOperator& node) { return dynamic_cast<LogicalRemoteWrite*>(&node) != nullptr; });
 }
 
+void MoveCtesBelowWrite(OperatorPointer& plan) {
+    std::ranges::for_each(plan->children, MoveCtesBelowWrite);
+    if (plan->type == duckdb::LogicalOperatorType::LOGICAL_MATERIALIZED_CTE &&
+        dynamic_cast<LogicalRemoteWrite*>(plan->children[1].get()) != nullptr) {
+        OperatorPointer write = std::move(plan->children[1]);
+        plan->children[1] = std::move(write->children[0]);
+        write->children[0] = std::move(plan);
+        plan = std::move(write);
+    }
+}
+
 void MarkStoredColumns(RemoteFragment& fragment) {
     const proto::WriteStatement& statement = fragment.write->statement;
     BindingList columns = fragment.plan->GetColumnBindings();

@@ -41,6 +41,9 @@ private:
 
 bool ContainsRemoteWrite(duckdb::LogicalOperator& plan);
 
+/// Moves the CTEs that a pass has defined above the write of `plan` below it, into the write's fragment.
+void MoveCtesBelowWrite(duckdb::unique_ptr<duckdb::LogicalOperator>& plan);
+
 /// Sets `is_stored` for the uploaded columns from which a value that `fragment` writes derives.
 void MarkStoredColumns(RemoteFragment& fragment);
 

@@ -3,6 +3,7 @@
 import duckdb
 import pytest
 
+from harness.cluster import get_last_query
 from harness.commands import create_view, describe_table
 from harness.queries import get_used_views
 
@@ -76,6 +77,35 @@ def test_deletion_by_a_local_file_and_a_client_only_function(mirror, tmp_path):
         "UPDATE wh.items SET label = is_odd(id) WHERE category = 3",
     )
     mirror.compare_tables("items")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DELETE FROM wh.events WHERE is_odd(kind) OR id = 2",
+        "UPDATE wh.events SET kind = is_odd(kind)::INTEGER",
+        "MERGE INTO wh.events USING range(1) ON is_odd(kind)::BIGINT = range WHEN MATCHED THEN UPDATE SET id = -id",
+        "INSERT INTO wh.events FROM wh.events WHERE is_odd(kind)",
+        "CREATE OR REPLACE TABLE wh.events AS SELECT *, is_odd(kind) AS flag FROM wh.events",
+    ],
+)
+def test_client_only_function_downloads_only_its_few_distinct_arguments(mirror, statement):
+    for connection in (mirror.client, mirror.oracle):
+        connection.create_function("is_odd", lambda value: value % 2 == 1, ["BIGINT"], "BOOLEAN")
+    mirror.run_statements(
+        "CREATE TABLE wh.events AS SELECT range AS id, range % 5 AS kind, md5(id::VARCHAR) AS code FROM range(10_000)"
+    )
+    mirror.client.execute(f"EXPLAIN {statement}")
+    mirror.run_statements(statement)
+    assert get_last_query(mirror.client)["bytes_downloaded"] < 10_000
+    mirror.run_statements("SELECT count(*), sum(hash(events)) FROM wh.events")
+
+
+def test_statistics_of_a_write_include_its_downloads(mirror):
+    mirror.client.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
+    mirror.client.execute("CREATE TABLE wh.codes AS SELECT md5(range::VARCHAR) AS code FROM range(2000)")
+    mirror.client.execute("UPDATE wh.codes SET code = copy_text(code)")
+    assert get_last_query(mirror.client)["bytes_downloaded"] > 2000 * 16
 
 
 @pytest.mark.parametrize(

@@ -194,8 +194,10 @@ proto::WriteResult TransactionWrites::SendCommit(duckdb::ClientContext& context,
         session_->RecordSnapshot(result.committed_snapshot_id());
         catalog_.RemoveCachedTables(table_names_);
         ResetBatchId(context);
-        // A statement with a plan then publishes its own statistics.
-        ConnectionState::Get(context)->AddStatistics(duckdb::MAXIMUM_QUERY_ID,
+        // Within a statement, this must keep the statistics of its earlier downloads. COMMIT has ended the transaction.
+        ConnectionState::Get(context)->AddStatistics(context.transaction.HasActiveTransaction()
+                                                         ? context.transaction.GetActiveQuery()
+                                                         : duckdb::MAXIMUM_QUERY_ID,
                                                      {.snapshot_id = result.committed_snapshot_id()});
     }
     return result;
