@@ -61,25 +61,59 @@ bool HasSameContent(const proto::CommitRecord& record, const WriteIdentity& writ
             record.content_digest() == write.format_1_content_digest);
 }
 
+/// Returns one record for each table of the commit.
+std::vector<proto::CommitRecord> ListTableRecords(const proto::CommitRecord& record) {
+    std::vector records{record};
+    records[0].clear_further_tables();
+    for (const proto::CommitRecord& table_record : record.further_tables()) {
+        *records.emplace_back(table_record).mutable_snapshot() = record.snapshot();
+    }
+    return records;
+}
+
+/// Acknowledging the duplicate would report a change that a table of that name does not have.
+void CheckNotUndone(const proto::CommitRecord& record, const PinnedSnapshot& head) {
+    std::vector records = ListTableRecords(record);
+    // A transaction that changes an existing table can have created others to stage its rows, as can each later one.
+    const auto creates_or_drops = [](const proto::CommitRecord& table_record) {
+        return table_record.operation() == "create_table" || table_record.operation() == kDropOperationName;
+    };
+    if (!std::ranges::all_of(records, creates_or_drops)) {
+        std::erase_if(records, creates_or_drops);
+    }
+    const auto is_undone = [&](const proto::CommitRecord& table_record) {
+        return IsCommitUndone(head.FindTable(table_record.table_name()), table_record);
+    };
+    const auto undone = std::ranges::find_if(records, is_undone);
+    if (undone != records.end()) {
+        throw Error(ErrorCode::kBatchIdReused,
+                    "batch_id={} was committed as snapshot_id={} to a table that was then dropped or rolled back; {}",
+                    record.batch_id(), record.snapshot().snapshot_id(),
+                    std::ranges::all_of(records, is_undone)
+                        ? "to apply the batch again, use a new batch id"
+                        : std::format("that is table \"{}\", and the batch's other tables have its changes",
+                                      undone->table_name()));
+    }
+}
+
 void CheckSameBatch(const proto::CommitRecord& record, const WriteIdentity& write, const std::string& table_name,
                     const PinnedSnapshot& head) {
     if (record.content_digest() == kUncheckedContentDigest && write.content_digest == kUncheckedContentDigest) {
         return;
     }
-    if (!HasSameContent(record, write) || !absl::EqualsIgnoreCase(record.table_name(), table_name)) {
+    // IF NOT EXISTS and IF EXISTS can give the repetition of a transaction another first table.
+    const auto has_name = [&](const proto::CommitRecord& table_record) {
+        return absl::EqualsIgnoreCase(table_record.table_name(), table_name);
+    };
+    if (!HasSameContent(record, write) ||
+        (!has_name(record) && std::ranges::none_of(record.further_tables(), has_name))) {
         throw Error(ErrorCode::kBatchIdReused,
                     "batch_id={} was committed as snapshot_id={} with another table, other files or other options, so "
                     "nothing was committed now; if this is the same batch, it is already applied, and another batch "
                     "id would apply it twice",
                     write.batch_id, record.snapshot().snapshot_id());
     }
-    // Acknowledging the duplicate would report a change that the table of this name does not have.
-    if (IsCommitUndone(head.FindTable(table_name), record)) {
-        throw Error(ErrorCode::kBatchIdReused,
-                    "batch_id={} was committed as snapshot_id={} to a table that was then dropped or rolled back; "
-                    "to apply the batch again, use a new batch id",
-                    write.batch_id, record.snapshot().snapshot_id());
-    }
+    CheckNotUndone(record, head);
 }
 
 void CheckNotExpired(ObjectStore& object_store, const WriteIdentity& write, const std::string& table_name) {

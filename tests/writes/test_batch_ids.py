@@ -72,3 +72,45 @@ def test_batch_id_lasts_until_a_commit(mirror, set_batch_id):
         "SELECT batch_id FROM splitplan_snapshots('wh') ORDER BY snapshot_id DESC LIMIT 2"
     ).fetchall()
     assert [batch_id in set_batch_id for (batch_id,) in batch_ids] == [False, True]
+
+
+@pytest.mark.parametrize(
+    ("query", "first_text", "second_text"),
+    [
+        ("SELECT id FROM wh.items ORDER BY id LIMIT 5 OFFSET {}", "0", "5"),
+        ("SELECT id FROM wh.items ORDER BY id {} LIMIT 5", "ASC", "DESC"),
+        ("SELECT id FROM wh.items {} JOIN range(3) ON id = range", "SEMI", "ANTI"),
+        ("SELECT id FROM wh.items JOIN range(3) ON id {} range", "<", ">"),
+        ("VALUES ({}::DECIMAL(38, 0))", "0", "-1"),
+        ("VALUES ({}::INTEGER[])", "NULL", "[]"),
+    ],
+)
+def test_similar_statement_is_other_content(mirror, set_batch_id, query, first_text, second_text):
+    statement = f"{set_batch_id} CREATE OR REPLACE TABLE wh.copy AS FROM ({query})"
+    for _ in range(2):
+        mirror.client.execute(statement.format(first_text))
+    with pytest.raises(duckdb.Error, match="BATCH_ID_REUSED"):
+        mirror.client.execute(statement.format(second_text))
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "CREATE OR REPLACE TABLE wh.staged AS SELECT {0} AS id; INSERT INTO wh.items BY NAME FROM wh.staged",
+        "CREATE TABLE IF NOT EXISTS wh.log (id INTEGER); INSERT INTO wh.items (id) VALUES ({0}); "
+        "INSERT INTO wh.log VALUES ({0})",
+    ],
+)
+def test_earlier_transaction_of_several_tables_can_be_repeated(mirror, statements):
+    prefix = uuid.uuid4()
+    for key in (200, 201, 200):
+        mirror.client.execute(f"SET splitplan_batch_id = '{prefix}-{key}'; BEGIN; {statements.format(key)}; COMMIT")
+    assert mirror.client.execute("SELECT id FROM wh.items WHERE id >= 200 ORDER BY id").fetchall() == [(200,), (201,)]
+
+
+def test_repetition_reports_a_later_table_that_has_lost_the_batch(mirror, set_batch_id):
+    creation = "CREATE OR REPLACE TABLE wh.log (id INTEGER);"
+    batch = set_batch_id + "BEGIN; INSERT INTO wh.items (id) VALUES (200); INSERT INTO wh.log VALUES (1); COMMIT;"
+    mirror.client.execute(creation + batch + creation)
+    with pytest.raises(duckdb.Error, match='BATCH_ID_REUSED.*that is table "log"'):
+        mirror.client.execute(batch)

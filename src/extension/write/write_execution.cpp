@@ -1,5 +1,7 @@
 #include "extension/write/write_execution.hpp"
 
+#include <duckdb/function/create_sort_key.hpp>
+
 #include <span>
 
 #include "extension/bridge/remote_result.hpp"
@@ -30,8 +32,21 @@ uint64_t HashUploadedRows(const std::vector<UploadColumn>& columns, const Encode
     chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
     for (const std::string& batch : upload.batches) {
         for (BatchDecoder decoder(types, batch); decoder.ReadChunk(chunk);) {
+            duckdb::DataChunk values;
+            for (const duckdb::idx_t index : value_indexes) {
+                values.data.emplace_back(chunk.data[index]);
+                // DuckDB's hash equates the 128-bit integers 0 and -1, and nested values with their NULL.
+                if (types[index].IsNested() || types[index].InternalType() == duckdb::PhysicalType::INT128) {
+                    duckdb::Vector keys(duckdb::LogicalTypeId::BLOB);
+                    duckdb::CreateSortKeyHelpers::CreateSortKey(
+                        chunk.data[index], chunk.size(),
+                        {duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST}, keys);
+                    values.data.back().ReferenceAndSetType(keys);
+                }
+            }
+            values.SetCardinality(chunk.size());
             duckdb::Vector hashes(duckdb::LogicalTypeId::UBIGINT);
-            chunk.Hash(value_indexes, hashes);
+            values.Hash(hashes);
             hashes.Flatten(chunk.size());
             for (const duckdb::hash_t hash :
                  std::span(duckdb::FlatVector::GetData<duckdb::hash_t>(hashes), chunk.size())) {
