@@ -28,7 +28,9 @@ Reads need no new code, because the layer is a snapshot, and collection already 
 | **Run the plan on the changed segments, and compare checksums of the matched rows** | The client must keep its uploads until the commit. |
 
 One check covers compaction, phantoms, and concurrent deletions and updates, and its cost follows what was committed meanwhile.
-The checksum is a sum of DuckDB's 64-bit `hash`, which does not tell -0.0 from 0.0.
+The checksum is a sum of 64-bit hashes. DuckDB's `hash` of the plain columns lost updates: it XORs the halves of a 128-bit integer, so a `DECIMAL(38,0)`
+that went from 0 to -1 looked unchanged, as did NULL against `[]` or a struct of NULLs, and 0.0 against -0.0. Those types are now hashed as sort keys, as text or with their sign bit.
+Only the sign of a zero inside a nested value that also holds a `TIMESTAMPTZ` is still missed, because that text depends on the time zone.
 
 The checksum first covered only the columns that a statement reads. That lost an update: of two transactions that each select a balance and then set it to a constant,
 both committed. In a `BEGIN` block it now covers the whole row.
@@ -37,6 +39,9 @@ The first design took the scan's ranges from the plan as it was. But the planner
 the table's maximum would not have seen a concurrent merge of that key. The scan of row ids therefore has no column bounds.
 
 A statement that loses a race validates and then runs again, while the winner starts its next statement at once. So the losers join a queue per table.
+
+DuckDB commits its databases in the reverse order of their first use. So a transaction that drained a temporary table into the warehouse kept
+the deletion after a conflict, and lost those rows. Every transaction now opens the temporary database first.
 
 ## Row ids
 

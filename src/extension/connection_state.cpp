@@ -1,9 +1,11 @@
 #include "extension/connection_state.hpp"
 
 #include <duckdb/execution/operator/helper/physical_materialized_collector.hpp>
+#include <duckdb/main/client_data.hpp>
 #include <duckdb/main/connection_manager.hpp>
 #include <duckdb/parser/sql_statement.hpp>
 #include <duckdb/planner/extension_callback.hpp>
+#include <duckdb/transaction/meta_transaction.hpp>
 
 #include "base/error.hpp"
 #include "duckdb_compat/group_key_merging.hpp"
@@ -17,13 +19,25 @@
 namespace splitplan {
 namespace {
 
+/// DuckDB commits databases in the reverse order of their first use, and rolls back the rest after a failure. So the
+/// temporary tables must be first, or they would keep their changes after a warehouse has refused the commit.
+class CommitOrder final : public duckdb::ClientContextState {
+public:
+    void TransactionBegin(duckdb::MetaTransaction& transaction, duckdb::ClientContext& context) override {
+        transaction.GetTransaction(*duckdb::ClientData::Get(context).temporary_objects);
+    }
+};
+
+void RegisterStates(duckdb::ClientContext& context) {
+    ConnectionState::Get(context)->SetOpenContext(context.shared_from_this());
+    StatementPins::Get(context);
+    PivotLabels::Get(context);
+    context.registered_state->GetOrCreate<CommitOrder>("splitplan_commit_order");
+}
+
 class ConnectionListener final : public duckdb::ExtensionCallback {
 public:
-    void OnConnectionOpened(duckdb::ClientContext& context) override {
-        ConnectionState::Get(context)->SetOpenContext(context.shared_from_this());
-        StatementPins::Get(context);
-        PivotLabels::Get(context);
-    }
+    void OnConnectionOpened(duckdb::ClientContext& context) override { RegisterStates(context); }
     void OnConnectionClosed(duckdb::ClientContext& context) override {
         ConnectionState::Get(context)->SetOpenContext({});
     }
@@ -161,9 +175,7 @@ duckdb::RebindQueryInfo ConnectionState::OnRebindPreparedStatement(duckdb::Clien
 void RegisterConnectionState(duckdb::DatabaseInstance& database) {
     duckdb::DBConfig::GetConfig(database).extension_callbacks.push_back(duckdb::make_uniq<ConnectionListener>());
     for (const auto& context : duckdb::ConnectionManager::Get(database).GetConnectionList()) {
-        ConnectionState::Get(*context)->SetOpenContext(context);
-        StatementPins::Get(*context);
-        PivotLabels::Get(*context);
+        RegisterStates(*context);
     }
 }
 

@@ -112,5 +112,5 @@ def test_repetition_reports_a_later_table_that_has_lost_the_batch(mirror, set_ba
     creation = "CREATE OR REPLACE TABLE wh.log (id INTEGER);"
     batch = set_batch_id + "BEGIN; INSERT INTO wh.items (id) VALUES (200); INSERT INTO wh.log VALUES (1); COMMIT;"
     mirror.client.execute(creation + batch + creation)
-    with pytest.raises(duckdb.Error, match='BATCH_ID_REUSED.*that is table "log"'):
+    with pytest.raises(duckdb.Error, match=r'BATCH_ID_REUSED.*that is table "log"'):
         mirror.client.execute(batch)

@@ -215,3 +215,11 @@ def test_shell_writes_without_an_earlier_query(small_cluster, mirror):
     ):
         small_cluster.run_command("sql", "-c", statement)
     assert mirror.client.execute("FROM wh.notes").fetchall() == [(2,)]
+
+
+def test_partitioning_ignores_the_collation_of_the_writer(small_cluster, mirror):
+    mirror.client.execute(
+        "CREATE TABLE wh.words (word VARCHAR); ALTER TABLE wh.words SET PARTITIONED BY (word = 'a');"
+        "SET default_collation = 'nocase'; INSERT INTO wh.words VALUES ('a'), ('A')"
+    )
+    assert small_cluster.run_command("files", "words").stdout.count(".parquet") == 2

@@ -116,3 +116,38 @@ def test_concurrent_statements_lose_nothing(small_cluster, mirror):
         list(pool.map(run_statements, range(3)))
     mirror.oracle.execute(";".join(statements * 3))
     mirror.compare_tables("items")
+
+
+@pytest.mark.parametrize(
+    ("column_type", "old_value", "new_value"),
+    [
+        ("DECIMAL(38, 0)", "0", "-1"),
+        ("DOUBLE", "0", "'-0.0'"),
+        ("FLOAT[]", "[0]", "'[-0.0]'"),
+        ("INTEGER[]", "NULL", "[]"),
+        ("STRUCT(a TIMESTAMPTZ, b DOUBLE)", "NULL", "{a: NULL, b: NULL}"),
+    ],
+)
+def test_change_to_a_value_with_the_same_duckdb_hash_is_a_conflict(
+    mirror, other_client, column_type, old_value, new_value
+):
+    mirror.run_statements(
+        f"CREATE TABLE wh.accounts AS SELECT range AS id, ({old_value})::{column_type} AS value FROM range(9)"
+    )
+    update = "UPDATE wh.accounts SET id = id + 100 WHERE id = {}"
+    change = f"UPDATE wh.accounts SET value = {new_value} WHERE id = 1"
+    run_concurrently(mirror, other_client, update.format(2), "DELETE FROM wh.accounts WHERE id = 3")
+    with pytest.raises(duckdb.Error, match="COMMIT_CONFLICT"):
+        run_concurrently(mirror, other_client, update.format(1), change)
+
+
+def test_conflict_rolls_back_temporary_tables(mirror, other_client):
+    mirror.client.execute("CREATE TEMP TABLE queue AS SELECT 1 AS id")
+    with pytest.raises(duckdb.Error, match="COMMIT_CONFLICT"):
+        run_concurrently(
+            mirror,
+            other_client,
+            "UPDATE wh.items SET price = 0 WHERE id IN (FROM queue); DELETE FROM queue",
+            "DELETE FROM wh.items WHERE id = 1",
+        )
+    assert mirror.client.execute("FROM queue").fetchall() == [(1,)]

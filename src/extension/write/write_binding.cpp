@@ -2,17 +2,22 @@
 
 #include <absl/strings/ascii.h>
 #include <duckdb/common/enum_util.hpp>
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/parser/statement/merge_into_statement.hpp>
 #include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_conjunction_expression.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_copy_database.hpp>
 #include <duckdb/planner/operator/logical_create_table.hpp>
 #include <duckdb/planner/operator/logical_delete.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/operator/logical_insert.hpp>
+#include <duckdb/planner/operator/logical_limit.hpp>
 #include <duckdb/planner/operator/logical_merge_into.hpp>
+#include <duckdb/planner/operator/logical_order.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
 #include <duckdb/planner/operator/logical_update.hpp>
 
 #include <ranges>
@@ -78,14 +83,63 @@ bool WritesWarehouse(duckdb::LogicalOperator& node) {
     return dynamic_cast<RemoteCatalog*>(FindWrittenCatalog(node)) != nullptr;
 }
 
+bool IsFloatType(const duckdb::LogicalType& type) {
+    return type.id() == LogicalTypeId::FLOAT || type.id() == LogicalTypeId::DOUBLE;
+}
+
+/// Appends arguments for which `hash` distinguishes the values of `value`. By itself it equates 0.0 and -0.0, the
+/// 128-bit integers 0 and -1, an empty list and NULL, and a struct of NULLs and NULL.
+void AppendHashInputs(duckdb::ClientContext& context, ExpressionPointer value, ExpressionList& inputs) {
+    const duckdb::LogicalType type = value->return_type;
+    if (IsFloatType(type)) {
+        inputs.push_back(BindScalarCall(context, "signbit", MakeExpressionList(value->Copy())));
+    } else if (duckdb::TypeVisitor::Contains(type, IsFloatType) &&
+               !duckdb::TypeVisitor::Contains(type, LogicalTypeId::TIMESTAMP_TZ)) {  // Its text depends on TimeZone.
+        value = duckdb::BoundCastExpression::AddCastToType(context, std::move(value), LogicalTypeId::VARCHAR);
+    } else if (type.IsNested() || type.InternalType() == duckdb::PhysicalType::INT128) {
+        value = BindScalarCall(context, "create_sort_key",
+                               MakeExpressionList(std::move(value), MakeConstant("ASC NULLS LAST")));
+    }
+    inputs.push_back(std::move(value));
+}
+
+/// Returns the properties of `node` that its expressions do not show.
+std::string DescribeOperatorOptions(duckdb::LogicalOperator& node) {
+    std::string text;
+    if (const RemoteTable* table = FindRemoteTable(node)) {
+        text = std::format("{} {}", table->description.schema().name(), table->at_snapshot_id.value_or(0));
+    } else if (const auto* join = dynamic_cast<duckdb::LogicalJoin*>(&node)) {
+        text = duckdb::EnumUtil::ToString(join->join_type);
+    } else if (const auto* set_operation = dynamic_cast<duckdb::LogicalSetOperation*>(&node)) {
+        text = set_operation->setop_all ? "ALL" : "";
+    } else if (const auto* order = dynamic_cast<duckdb::LogicalOrder*>(&node)) {
+        for (const duckdb::BoundOrderByNode& key : order->orders) {
+            text += key.ToString();
+        }
+    } else if (const auto* limit = dynamic_cast<duckdb::LogicalLimit*>(&node)) {
+        for (const duckdb::BoundLimitNode* bound : {&limit->limit_val, &limit->offset_val}) {
+            if (bound->Type() == duckdb::LimitNodeType::CONSTANT_VALUE) {
+                text += std::to_string(bound->GetConstantValue());
+            } else if (bound->Type() == duckdb::LimitNodeType::CONSTANT_PERCENTAGE) {
+                text += std::format("{}%", bound->GetConstantPercentage());
+            }
+            text += ",";
+        }
+    }
+    if (const auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
+        for (const duckdb::JoinCondition& condition : join->conditions) {
+            text += duckdb::ExpressionTypeToOperator(condition.comparison);
+        }
+    }
+    return text;
+}
+
 /// The text of a statement would lack its parameters, and that of a relation can hold generated names.
 std::string DigestBoundPlan(const proto::WriteStatement& statement, duckdb::LogicalOperator& plan) {
     std::string text =
         std::format("{} {}", static_cast<int>(statement.operation()), absl::AsciiStrToLower(statement.table().name()));
     VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
-        const RemoteTable* table = FindRemoteTable(node);
-        text += std::format("\n{} {}", static_cast<int>(node.type),
-                            table != nullptr ? table->description.schema().name() : "");
+        text += std::format("\n{} {}", static_cast<int>(node.type), DescribeOperatorOptions(node));
         if (node.type != LogicalOperatorType::LOGICAL_EXPRESSION_GET) {  // Its rows are an upload.
             duckdb::LogicalOperatorVisitor::EnumerateExpressions(
                 node, [&](ExpressionPointer* expression) { text += " " + (*expression)->ToString(); });
@@ -222,11 +276,15 @@ private:
         ExpressionList values;
         for (const duckdb::ColumnIndex& id : target_->GetColumnIds()) {
             if (!id.IsVirtualColumn()) {
-                values.push_back(ReadTargetColumn(id.GetPrimaryIndex()));
+                AppendHashInputs(binder_.context, ReadTargetColumn(id.GetPrimaryIndex()), values);
             }
         }
-        return values.empty() ? MakeConstant(duckdb::Value::UBIGINT(0))
-                              : BindScalarCall(binder_.context, "hash", std::move(values));
+        if (values.empty()) {
+            return MakeConstant(duckdb::Value::UBIGINT(0));
+        }
+        // The inner hash ends with an XOR, which the sum over the rows could cancel.
+        return BindScalarCall(binder_.context, "hash",
+                              MakeExpressionList(BindScalarCall(binder_.context, "hash", std::move(values))));
     }
 
     /// The child of UPDATE and of MERGE is a projection above the scan of the table.

@@ -41,7 +41,8 @@ bool DependsOnTimeZone(duckdb::Expression& root) {
     bool depends_on_zone = false;
     ForEachSubexpression(root, [&](duckdb::Expression& expression) {
         const auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&expression);
-        if ((call != nullptr && call->function.name != "hash") || expression.type == ExpressionType::OPERATOR_CAST) {
+        if ((call != nullptr && call->function.name != "hash" && call->function.name != "create_sort_key") ||
+            expression.type == ExpressionType::OPERATOR_CAST) {
             const auto check_type = [&](const duckdb::Expression& operand) {
                 depends_on_zone = depends_on_zone || duckdb::TypeVisitor::Contains(operand.return_type, IsZonedType);
             };
@@ -192,12 +193,15 @@ private:
         for (const proto::ColumnSchema& column : table_.columns()) {
             names.push_back(column.name());
         }
-        const auto binder = duckdb::Binder::CreateBinder(context_);
+        // A setting of the statement, such as default_collation, must not change the expression's meaning.
+        duckdb::ClientContext& default_context = *default_connection_.context;
+        default_context.transaction.BeginTransaction();
+        const auto binder = duckdb::Binder::CreateBinder(default_context);
         binder->bind_context.AddGenericBinding(
             plan_->GetTableIndex()[0], table_.name(), names,
             {plan_->types.begin(), plan_->types.begin() + static_cast<int64_t>(value_count_)});
         auto parsed_value = std::move(duckdb::Parser::ParseExpressionList(table_.partition_by()).at(0));
-        ExpressionPointer value = duckdb::ExpressionBinder(*binder, context_).Bind(parsed_value);
+        ExpressionPointer value = duckdb::ExpressionBinder(*binder, default_context).Bind(parsed_value);
         if (DependsOnTimeZone(*value)) {
             SwitchToUtc();
         }
@@ -262,6 +266,7 @@ private:
     const proto::WriteStatement& statement_;
     const proto::TableSchema& table_;
     ChangePlan& result_;
+    duckdb::Connection default_connection_{*context_.db};
     OperatorPointer plan_;
     TableIndexAllocator indexes_{*plan_};
     size_t value_count_ = statement_.operation() == proto::WriteStatement::DELETE_ROWS ? 0 : table_.columns_size();
