@@ -81,6 +81,7 @@ def test_batch_id_lasts_until_a_commit(mirror, set_batch_id):
         ("SELECT id FROM wh.items ORDER BY id {} LIMIT 5", "ASC", "DESC"),
         ("SELECT id FROM wh.items {} JOIN range(3) ON id = range", "SEMI", "ANTI"),
         ("SELECT id FROM wh.items JOIN range(3) ON id {} range", "<", ">"),
+        ("SELECT {} AS value FROM wh.items", "id", "price"),
         ("VALUES ({}::DECIMAL(38, 0))", "0", "-1"),
         ("VALUES ({}::INTEGER[])", "NULL", "[]"),
     ],

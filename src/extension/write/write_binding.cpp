@@ -108,6 +108,11 @@ std::string DescribeOperatorOptions(duckdb::LogicalOperator& node) {
     std::string text;
     if (const RemoteTable* table = FindRemoteTable(node)) {
         text = std::format("{} {}", table->description.schema().name(), table->at_snapshot_id.value_or(0));
+        // The text of a column reference is its alias.
+        const auto& scan = node.Cast<duckdb::LogicalGet>();
+        for (const duckdb::ColumnIndex& id : scan.GetColumnIds()) {
+            text += id.IsVirtualColumn() ? "" : " " + scan.names[id.GetPrimaryIndex()];
+        }
     } else if (const auto* join = dynamic_cast<duckdb::LogicalJoin*>(&node)) {
         text = duckdb::EnumUtil::ToString(join->join_type);
     } else if (const auto* set_operation = dynamic_cast<duckdb::LogicalSetOperation*>(&node)) {
