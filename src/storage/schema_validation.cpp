@@ -55,6 +55,9 @@ std::string_view FindInconsistency(const proto::Segment& segment, const ColumnId
     if (segment.has_deletion_vector()) {
         return "a new segment cannot have a deletion_vector";
     }
+    if (!segment.selected_row_groups().empty()) {
+        return "a stored segment cannot have selected_row_groups";
+    }
     return {};
 }
 

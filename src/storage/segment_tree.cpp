@@ -92,7 +92,7 @@ proto::TreeNode EditLeaf(const proto::TreeNode& leaf, std::span<const TreeEdit> 
         for (; next != end && GetSegmentKey(*next) < GetEditKey(edit); ++next) {
             *entries.add_segments() = *next;
         }
-        if (!edit.is_removal && edit.deletion_vector == nullptr) {
+        if (!edit.is_removal && edit.deletion_vector == nullptr && !edit.clears_sort_order) {
             *entries.add_segments() = *edit.segment;
             continue;
         }
@@ -101,9 +101,14 @@ proto::TreeNode EditLeaf(const proto::TreeNode& leaf, std::span<const TreeEdit> 
                         "a concurrent commit removed object_key={} or deleted rows from it; repeat the operation",
                         edit.segment->object_key());
         }
-        if (edit.deletion_vector != nullptr) {
+        if (!edit.is_removal) {
             proto::Segment& updated = *entries.add_segments() = *next;
-            *updated.mutable_deletion_vector() = *edit.deletion_vector;
+            if (edit.deletion_vector != nullptr) {
+                *updated.mutable_deletion_vector() = *edit.deletion_vector;
+            }
+            if (edit.clears_sort_order) {
+                updated.mutable_run()->clear_cluster_column_ids();
+            }
         }
         ++next;
     }

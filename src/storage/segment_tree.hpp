@@ -40,6 +40,7 @@ struct TreeEdit {
     const proto::Segment* segment = nullptr;
     bool is_removal = false;
     const proto::DeletionVector* deletion_vector = nullptr;  ///< If set, replaces that of `segment` in the tree.
+    bool clears_sort_order = false;  ///< Makes `segment`, which the tree has, count as unsorted.
 };
 
 /// Adds the changed nodes to `builder` and returns the new root. An inserted segment must have an unused segment_id.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <set>
 
 #include "base/error.hpp"
 #include "storage/commit_log.hpp"
@@ -129,6 +131,29 @@ void CheckAllSegmentsExamined(ManifestStore& manifests, const proto::TableState&
     }
 }
 
+/// Returns the segments of `table`, by segment_id, that are sorted by a column with another type in `new_schema`.
+std::map<uint64_t, proto::Segment> FindRetypedRuns(ManifestStore& manifests, const proto::TableState& table,
+                                                   const proto::TableSchema& new_schema) {
+    std::set<uint32_t> retyped_ids;
+    for (const proto::ColumnSchema& column : table.schema().columns()) {
+        const auto other = std::ranges::find(new_schema.columns(), column.column_id(), &proto::ColumnSchema::column_id);
+        if (other != new_schema.columns().end() && other->type() != column.type()) {
+            retyped_ids.insert(column.column_id());
+        }
+    }
+    std::map<uint64_t, proto::Segment> segments;
+    const auto visit_segment = [&](const proto::Segment& segment) {
+        if (std::ranges::any_of(segment.run().cluster_column_ids(),
+                                [&](uint32_t column_id) { return retyped_ids.contains(column_id); })) {
+            segments.emplace(segment.segment_id(), segment);
+        }
+    };
+    if (!retyped_ids.empty()) {
+        VisitTree(manifests, table.root(), {.visit_segment = visit_segment});
+    }
+    return segments;
+}
+
 void UpdateSegments(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
                     proto::TableState& table, proto::Manifest& manifest, ManifestBuilder& builder) {
     std::vector<proto::Segment> new_segments = change.rewritten_segments;
@@ -155,6 +180,17 @@ void UpdateSegments(ManifestStore& manifests, const PinnedSnapshot& parent, cons
     }
     for (const auto& [segment, deletion_vector] : change.updated_segments) {
         edits.push_back({.segment = &segment, .deletion_vector = &deletion_vector});
+    }
+    // Key bounds are encoded by type, so these would be misread if the column became a cluster column again.
+    std::map<uint64_t, proto::Segment> retyped_runs;
+    if (ReplacesSchema(change)) {
+        retyped_runs = FindRetypedRuns(manifests, *FindChangedTable(parent, change), change.table);
+    }
+    for (TreeEdit& edit : edits) {
+        edit.clears_sort_order = retyped_runs.erase(edit.segment->segment_id()) > 0;
+    }
+    for (const auto& [segment_id, segment] : retyped_runs) {
+        edits.push_back({.segment = &segment, .clears_sort_order = true});
     }
     UpdateViews(manifests, parent, change, new_segments, table, builder);
     *table.mutable_root() = UpdateTree(manifests, table.root(), std::move(edits), builder);

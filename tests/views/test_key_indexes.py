@@ -211,6 +211,35 @@ def test_lookup_in_a_transaction_sees_its_changes(cluster):
     assert parcels.look_up(f"WHERE code = {format_code(10)}", row_count=3) == {"code"}
 
 
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "{create}; {widen}",
+        "BEGIN; {create}; {widen}; COMMIT",
+        "{create}; BEGIN; DELETE FROM {table} WHERE id = 11; {widen}; COMMIT",
+    ],
+    ids=["committed_rows", "uncommitted_rows", "with_deletion"],
+)
+def test_index_finds_rows_that_were_sorted_by_a_narrower_type(cluster, statements):
+    name = generate_table_name()
+    table = f"wh.{name}"
+    rows = "SELECT i AS id, md5(i::VARCHAR) AS code, (1 + i % 50)::INTEGER AS depot FROM range({}, {}) t(i)"
+    create = f"""
+        CREATE TABLE {table} AS {rows.format(0, 0)}; ALTER TABLE {table} SET SORTED BY (depot);
+        INSERT INTO {table} {rows.format(0, 1000)}; INSERT INTO {table} {rows.format(1000, 2000)}"""
+    widen = f"""
+        ALTER TABLE {table} RESET SORTED BY; ALTER TABLE {table} ALTER depot TYPE BIGINT;
+        ALTER TABLE {table} SET SORTED BY (depot)"""
+    lookup = f"SELECT id, depot FROM {table} WHERE code IN (md5('20'), md5('1030')) ORDER BY id"
+    with cluster.connect_client(threads=1) as client:
+        client.execute(statements.format(create=create, widen=widen, table=table))
+        client.execute(f"CREATE INDEX {name}_code ON {table} (code)")
+        assert client.execute(lookup).fetchall() == [(20, 21), (1030, 31)]
+        assert get_last_query(client)["materialized_views"]
+        cluster.run_command("compact", name)
+        assert client.execute(lookup).fetchall() == [(20, 21), (1030, 31)]
+
+
 def test_lost_index_segment_means_a_base_scan_and_a_rebuild(cluster):
     parcels = Parcels(cluster)
     for key in parcels.describe_index("--files")["object_keys"]:

@@ -180,6 +180,12 @@ private:
                         column->name(), column->type(), widened.type());
         }
         column->set_type(widened.type());
+        // Their key bounds encode the earlier type. BuildLayer does the same for the committed segments.
+        for (proto::Segment& segment : *edit_.mutable_added_segments()) {
+            if (std::ranges::count(segment.run().cluster_column_ids(), column->column_id()) > 0) {
+                segment.mutable_run()->clear_cluster_column_ids();
+            }
+        }
     }
 
     void SetPartitioning(const std::string& partition_by) {

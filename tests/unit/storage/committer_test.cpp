@@ -157,6 +157,7 @@ TEST_F(CommitterTest, RefusesInconsistentInput) {
         [](auto& write) { write.change.added_segments[0].set_row_count(2); },
         [](auto& write) { write.change.added_segments[0].clear_block_checksums(); },
         [](auto& write) { write.change.added_segments[0].add_column_ids(9); },
+        [](auto& write) { write.change.added_segments[0].add_selected_row_groups(1); },
         [](auto& write) { write.change.added_segments.push_back(write.change.added_segments[0]); },
         [&](auto& write) { write.change = node.PrepareAppend("another lease", 1).change; },
     };
