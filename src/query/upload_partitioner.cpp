@@ -179,7 +179,7 @@ std::vector<UploadPart> UploadPartitioner::PartitionUpload(const proto::Stage& s
                             upload.row_count());
             }
             scatter.ScatterChunk(chunk);
-            if (scatter.GetByteCount() > kMaxPartitionedBytes ||
+            if (scatter.GetByteCount() > kMaxPartitionedBytes || !uploads.HasCapacityForParts() ||
                 static_cast<double>(scatter.GetCopiedRowCount()) >
                     max_copy_count * static_cast<double>(upload.row_count())) {
                 return {};
@@ -187,6 +187,9 @@ std::vector<UploadPart> UploadPartitioner::PartitionUpload(const proto::Stage& s
         }
     }
     std::vector<UploadPart> parts = scatter.FinishParts();
+    if (!uploads.HasCapacityForParts()) {
+        return {};
+    }
     for (UploadPart& part : parts) {
         part.description.set_input_id(upload.input_id());
         part.batches = uploads.ServePart(part.description.digest(), std::move(part.batches));

@@ -138,6 +138,11 @@ bool QueryUploads::TryVisitRows(uint32_t input_id, const duckdb::vector<duckdb::
     return true;
 }
 
+bool QueryUploads::HasCapacityForParts() const {
+    // Idle uploads can take half of the budget, and the last quarter remains for the ones being received.
+    return service_.storage_.GetSpilledBytes() <= service_.limits_.upload_disk_bytes / 4 * 3;
+}
+
 uint64_t QueryUploads::CountPartitioning(const std::shared_ptr<const BatchBuffer>& batches) const {
     const MutexLock lock(service_.mutex_);
     std::erase_if(service_.partitioning_counts_, [](const auto& entry) { return entry.first.expired(); });

@@ -58,6 +58,8 @@ public:
                       const std::function<void(duckdb::DataChunk& rows)>& visit) const;
 
     [[nodiscard]] BatchStorage& GetStorage() const { return service_.storage_; }
+    /// Returns false once further parts would take the disk budget that new uploads need.
+    [[nodiscard]] bool HasCapacityForParts() const;
     /// Lets workers fetch a part of an upload by its `digest`, for as long as the result is held.
     [[nodiscard]] std::shared_ptr<const BatchBuffer> ServePart(const std::string& digest,
                                                                std::shared_ptr<const BatchBuffer> batches) const {

@@ -8,6 +8,7 @@ import duckdb
 import pytest
 
 from harness.cluster import connect_plain_duckdb, get_last_query, run_cluster
+from harness.configuration import TWO_WORKER_OPTIONS, write_settings
 from harness.metrics import count_coordinator_uses
 from harness.results import assert_results_equal, fetch_result
 
@@ -99,6 +100,20 @@ def test_join_that_needs_further_rows_is_exact(cluster, client, oracle, sql):
 def test_disabled_partitioning_sends_the_whole_upload(cluster, client, oracle):
     client.execute("SET splitplan_disabled_passes = 'partition_uploads'")
     assert count_partitioned_uploads(cluster, client, oracle, INNER_JOIN) == 0
+
+
+def test_upload_stays_whole_if_its_parts_would_fill_the_disk_budget(start_cluster, tmp_path, oracle):
+    disk_bytes = 1_000_000
+    settings = {"row_cost_factor": 1000, "upload_memory_bytes": 1, "upload_disk_bytes": disk_bytes}
+    cluster = start_cluster(*TWO_WORKER_OPTIONS, "--settings", write_settings(tmp_path, coordinator=settings))
+    cluster.load_query("events", f"FROM ({EVENTS}) WHERE amount <> 5", "--create", "--partition-by", "time::DATE")
+    # Each row has 8 bytes that do not compress. Both uploads fit the budget, but only the first with its parts.
+    plan = "SELECT DATE '1969-12-20' + (i % 24)::INTEGER AS day, hash(i) AS noise FROM range({}) source(i)"
+    sql = "SELECT bit_xor(hash(id + noise::HUGEINT)) FROM wh.events JOIN ({}) ON time::DATE = day AND id % 1000 = 0"
+    with cluster.connect_client(threads=1) as client:
+        for share, expected_count in ((0.05, 1), (0.6, 0)):
+            upload = plan.format(int(share * disk_bytes / 8))
+            assert count_partitioned_uploads(cluster, client, oracle, sql.format(upload)) == expected_count
 
 
 def test_repeated_task_reads_the_part_of_its_first_worker(cluster, client, oracle):
