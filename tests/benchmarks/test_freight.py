@@ -109,13 +109,21 @@ def test_concurrent_clients_read_their_reported_snapshots(warehouse):
 
 
 def test_concurrent_clients_survive_worker_kills(warehouse):
+    def wait_for_executions(executions):
+        expected_count = len(executions) + CLIENT_COUNT
+        wait_until(lambda: len(executions) >= expected_count, 300)
+
+    def restart_worker(executions, worker_name):
+        """Returns True once a query has been retried. The kill of an idle worker causes no retry."""
+        wait_for_executions(executions)
+        warehouse.cluster.kill_process(worker_name)
+        wait_for_executions(executions)
+        warehouse.cluster.start_processes()
+        return any(statistics["retry_count"] for _, _, statistics in executions)
+
     def kill_workers(executions):
         for worker_name in ("worker-0", "worker-1"):
-            expected_count = len(executions) + CLIENT_COUNT
-            wait_until(lambda count=expected_count: len(executions) >= count, 300)
-            warehouse.cluster.kill_process(worker_name)
-            wait_until(lambda: any(statistics["retry_count"] for _, _, statistics in executions), 300)
-            warehouse.cluster.start_processes()
+            wait_until(functools.partial(restart_worker, executions, worker_name), 300)
 
     statistics = warehouse.check_concurrent_sessions(kill_workers)
     assert sum(entry["retry_count"] for entry in statistics) > 0

@@ -24,6 +24,7 @@ from harness.polling import poll_until
 from harness.results import assert_results_equal, fetch_result
 
 DAY_COUNT = 120
+MAX_FURTHER_DASHBOARD_COUNT = 20
 MAX_VIEW_COUNT = 6
 # The cluster creates views of the small table within a second, and drops them soon.
 AUTOMATIC_VIEW_SETTINGS = {
@@ -250,6 +251,13 @@ def run_seed(seed, change_count, query_count):
                 for _ in range(query_count):
                     fuzzer.run_query()
                 fuzzer.run_lookups()
+            # On a busy machine, each automatic view can be built too late for its dashboard.
+            for _ in range(MAX_FURTHER_DASHBOARD_COUNT):
+                if fuzzer.outcomes["used an automatic view"] > 0:
+                    break
+                fuzzer.open_dashboard()
+                for _ in range(query_count):
+                    fuzzer.run_query()
             fuzzer.outcomes += count_fast_path_uses(cluster)
     return fuzzer.outcomes, fuzzer.failures
 
