@@ -35,7 +35,12 @@ Worker CPU time on 56 million rows, with one thread and a load average of about 
 
 - I took the value of a window's row to be the input's. DuckDB restores a sorted column from its key, so `30 days` came back as `1 month`. The old median had this defect too, by its code.
 - `mode` counts no two NaNs as equal, and a grouping does.
+- Counting does not help a `histogram` of small groups, whose merge step holds every entry in a list that cannot spill. On 12 million rows in 3 million groups, with three workers of
+  512 MiB on a loaded machine, it took 7.1 s instead of 1.4 s, and beside a `quantile_disc` it failed for memory. Such an aggregate now shuffles its rows. `quantile_disc` alone took 4.1 s
+  instead of 1.5 s, and still counts, because that plan spills. Each figure is one run.
 
 ## Not done
 
 A grouped percentile still sorts each group's counts in one task. `mad`, `entropy` and `histogram(x, bins)` gather their rows.
+
+The top-n of a sample needs about twice the sample's bytes, and cannot spill. 5,000 rows of 9.6 KB fail on a worker of 512 MiB, where DuckDB's reservoir fits.

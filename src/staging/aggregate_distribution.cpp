@@ -131,7 +131,7 @@ bool HasPartialState(const StageBuilder& builder, LogicalAggregate& aggregate, c
 }
 
 /// Estimates the rows of the partial step if it counts the values of all aggregates that allow that. Returns nullopt if
-/// there is none, or if the input fits in memory and counting is not expected to remove most of it.
+/// there is none, or if counting is not expected to remove most rows and would not save memory.
 std::optional<double> EstimateValueCountRows(const StageBuilder& builder, LogicalAggregate& aggregate) {
     constexpr double kMinRowsPerValue = 16;
     ExpressionList keys;
@@ -148,8 +148,14 @@ std::optional<double> EstimateValueCountRows(const StageBuilder& builder, Logica
     const StagePlannerOptions& options = builder.GetOptions();
     const double row_count = EstimateRowCount(builder, *aggregate.children[0]);
     const double value_count = EstimateGroupCount(builder, *aggregate.children[0], keys);
+    // The merge step cannot spill the entries of histograms, which are as many as the rows if the groups are small.
+    const bool has_small_histograms =
+        !aggregate.groups.empty() && EstimateRowCount(builder, aggregate) * kMinRowsPerValue > row_count &&
+        std::ranges::any_of(aggregate.expressions, [](const ExpressionPointer& expression) {
+            return expression->Cast<BoundAggregateExpression>().function.name == "histogram";
+        });
     const bool pays =
-        row_count > static_cast<double>(options.max_in_memory_median_rows) ||
+        (row_count > static_cast<double>(options.max_in_memory_median_rows) && !has_small_histograms) ||
         (row_count > static_cast<double>(options.max_gather_rows) && value_count * kMinRowsPerValue <= row_count);
     return pays ? std::optional(std::min(row_count, value_count * options.worker_count)) : std::nullopt;
 }

@@ -4,9 +4,12 @@ The samples without a seed are tested with bounds of at least 8 standard deviati
 rows_scanned again.
 """
 
+import json
+
 import pytest
 
 from harness.cluster import get_last_query, run_cluster
+from harness.metrics import count_coordinator_uses
 from harness.results import assert_results_equal, fetch_result
 
 ROW_COUNT = 1_000_000
@@ -83,6 +86,19 @@ def test_small_sample_of_a_table_reads_few_rows(client):
 def test_holistic_aggregates_equal_plain_duckdb(client, keys, calls):
     sql = f"SELECT {keys} {calls} FROM {{}}.events GROUP BY ALL ORDER BY ALL"
     assert_results_equal(fetch_result(client, sql.format("wh")), fetch_result(client, sql.format("memory")))
+
+
+def test_histogram_counts_values_only_in_large_groups(start_cluster, tmp_path):
+    settings_path = tmp_path / "settings.json"
+    settings_path.write_text(json.dumps({"coordinator": {"max_in_memory_median_rows": 1000}}))
+    cluster = start_cluster("--workers", 2, "--worker-threads", 1, "--settings", settings_path)
+    columns = "i // 4 AS order_id, i % 3 AS depot_id, nullif(i % 7, 2) AS amount"
+    cluster.create_table("items", f"SELECT {columns} FROM range(20000) source(i)")
+    with cluster.connect_client() as connection, cluster.connect_oracle() as oracle:
+        for key, counts_values in (("order_id", False), ("depot_id", True)):
+            sql = f"SELECT {key}, histogram(amount), quantile_disc(amount, 0.4) FROM wh.items GROUP BY 1 ORDER BY 1"
+            assert_results_equal(fetch_result(connection, sql), fetch_result(oracle, sql))
+            assert (count_coordinator_uses(cluster, "counted_aggregates") > 0) == counts_values
 
 
 def test_summarize_merges_one_row_per_task(client):
