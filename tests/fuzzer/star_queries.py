@@ -4,7 +4,8 @@ from fuzzer.queries import Query, QueryGenerator
 
 AGGREGATES_BY_KIND = {
     "integer": ["count({})", "count(DISTINCT {})", "count(DISTINCT {})", "median({})", "sum({})", "min({})", "max({})"],
-    "decimal": ["sum({})", "max({})", "quantile_disc({}, 0.8)", "quantile_cont({} % 100000 * 1.0, [0.1, 0.5])"],
+    # The interpolation is exact, because DuckDB 1.4.3 and 2.0.1 round an inexact one differently.
+    "decimal": ["sum({})", "max({})", "quantile_disc({}, 0.8)", "quantile_cont({} % 100000 * 1.00, [0.25, 0.5])"],
     "time": ["count({})", "min({})", "quantile_disc({}, -0.3)"],
 }
 # Every row is in these samples.
