@@ -3,7 +3,8 @@
 import duckdb
 import pytest
 
-from harness.cluster import get_last_query, run_cluster
+from harness.cluster import connect_warehouse, get_last_query, run_cluster
+from harness.proxy import CountingProxy
 
 ROW_COUNT = 600_000
 ROWS = f"""
@@ -11,6 +12,7 @@ ROWS = f"""
            'a long label of row ' || i AS label
     FROM range({ROW_COUNT}) source(i)"""
 SORTED_ROWS = "FROM wh.events ORDER BY position"
+INTERRUPTED_BYTE_COUNT = 700_000  # About half of the compressed download.
 
 
 @pytest.fixture(scope="module")
@@ -44,6 +46,30 @@ def test_table_keeps_the_order(client, thread_count):
 def test_file_keeps_the_order(client, tmp_path, file_name):
     client.execute(f"COPY ({SORTED_ROWS}) TO '{tmp_path / file_name}'")
     assert_rows_are_sorted(client, f"'{tmp_path / file_name}'")
+
+
+def test_resumed_download_keeps_the_order(cluster):
+    with (
+        CountingProxy(cluster.endpoint) as proxy,
+        connect_warehouse(proxy.endpoint, cluster.token, threads=4) as client,
+    ):
+        proxy.call_after_download(INTERRUPTED_BYTE_COUNT, proxy.drop_connections)
+        client.execute(f"CREATE TABLE memory.copied AS {SORTED_ROWS}")
+        assert proxy.bytes_downloaded > INTERRUPTED_BYTE_COUNT
+        assert_rows_are_sorted(client, "memory.copied")
+
+
+def test_cancelled_download_stores_nothing(cluster):
+    with (
+        CountingProxy(cluster.endpoint) as proxy,
+        connect_warehouse(proxy.endpoint, cluster.token, threads=4) as client,
+    ):
+        client.execute(f"CREATE TABLE memory.copied AS {ROWS} LIMIT 0")
+        proxy.call_after_download(INTERRUPTED_BYTE_COUNT, client.interrupt)
+        with pytest.raises(duckdb.InterruptException):
+            client.execute(f"INSERT INTO memory.copied {SORTED_ROWS}")
+        client.execute(f"INSERT INTO memory.copied {SORTED_ROWS}")
+        assert_rows_are_sorted(client, "memory.copied")
 
 
 def test_empty_result_creates_an_empty_table(client):

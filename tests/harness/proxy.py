@@ -51,6 +51,7 @@ class CountingProxy:
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
         self._sockets: list[socket.socket] = []
         self._upload_callback: tuple[int, Callable[[], object]] | None = None
+        self._download_callback: tuple[int, Callable[[], object]] | None = None
         self._is_stopped = False
         self._lock = threading.Lock()
         self.endpoint = ",".join(f"127.0.0.1:{listener.getsockname()[1]}" for listener in self._targets)
@@ -78,6 +79,10 @@ class CountingProxy:
     def call_after_upload(self, byte_count: int, callback: Callable[[], object]) -> None:
         """Calls `callback` once, before forwarding the bytes that raise bytes_uploaded to `byte_count`."""
         self._upload_callback = (byte_count, callback)
+
+    def call_after_download(self, byte_count: int, callback: Callable[[], object]) -> None:
+        """Like call_after_upload, for bytes_downloaded."""
+        self._download_callback = (byte_count, callback)
 
     def drop_connections(self) -> None:
         """A socket closes when its last thread ends; closing it here would let that thread read a reused descriptor."""
@@ -112,6 +117,14 @@ class CountingProxy:
             callback, self._upload_callback = self._upload_callback[1], None
         callback()  # Blocks only this connection.
 
+    def _count_download(self, byte_count: int) -> None:
+        with self._lock:
+            self.bytes_downloaded += byte_count
+            if not self._download_callback or self.bytes_downloaded < self._download_callback[0]:
+                return
+            callback, self._download_callback = self._download_callback[1], None
+        callback()
+
     def _wait_for_uplink(self, byte_count: int) -> None:
         """All connections share the uplink. A late wakeup shortens the next wait, so it does not lower the rate."""
         with self._lock:
@@ -128,8 +141,7 @@ class CountingProxy:
                 if is_upload:
                     self._count_upload(len(data))
                 else:
-                    with self._lock:
-                        self.bytes_downloaded += len(data)
+                    self._count_download(len(data))
                 if is_upload and self._record_uploads:
                     stream += data
                 if is_upload and self._upload_bits_per_second:
