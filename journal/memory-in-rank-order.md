@@ -22,6 +22,12 @@ So memory could not be fixed alone: how many tasks hold it depends on how stable
 The budget for lost work, the quarter of the pool for new tasks and the rule that a twice-evicted short task needs a grant are gone. We did not repeat
 [the measurement on the varied benchmark](isolation.md#memory-for-short-queries) that had led to the first two.
 
+## A small task could starve
+
+Ranks ignore the waiting time, and a task that holds nothing is never evicted, so it never came to compete for a grant. In a driver of `OperatorMemory` alone (8 threads, 1,352 MiB,
+a quantum of 0.2 s, 40 short tasks of 150 to 300 MiB in a closed loop), no compaction or long task of 20 MiB finished in 6 s. Under the pool's rules, 32 compactions did.
+A task now competes for a grant once it has waited for four quanta. Then 12 of each finished, in at most 1 s, and 655 to 778 short tasks instead of 691 to 705. The starvation was not reproduced on a cluster.
+
 ## The circular wait
 
 A task takes its decoded inputs first and operator memory afterwards. But a task that had been evicted waited for operator memory, started again, and then waited for inputs while it

@@ -20,6 +20,8 @@ constexpr uint64_t kReserveShareDivisor = 4;
 constexpr int kRevocationFactor = 4;
 /// A task that has been revoked this often competes for a grant. That of a long query starts again only with one.
 constexpr uint32_t kMaxUngrantedRevocationCount = 2;
+/// A task that has waited for this many quanta also competes for a grant.
+constexpr int kMaxUngrantedWaitQuantumCount = 4;
 /// The rest of the reserve covers what a confined task cannot spill.
 constexpr uint64_t kConfinedReservePercent = 60;
 /// Revocations depend on time, so waiting tasks poll.
@@ -225,7 +227,10 @@ bool OperatorMemory::Reservation::LacksGrant() const {
 }
 
 bool OperatorMemory::Reservation::CompetesForGrant() const {
-    return !grant_time_ && (revocation_count_ >= kMaxUngrantedRevocationCount || LacksGrant());
+    // Ranks ignore the waiting time, so a stream of smaller queries could otherwise take all memory that is released.
+    const bool is_starved =
+        wait_start_time_ && Clock::now() - *wait_start_time_ >= kMaxUngrantedWaitQuantumCount * memory_.quantum_;
+    return !grant_time_ && (is_starved || revocation_count_ >= kMaxUngrantedRevocationCount || LacksGrant());
 }
 
 bool OperatorMemory::Reservation::ShouldConfine(Clock::time_point now) const {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <future>
 #include <thread>
 
@@ -120,6 +121,26 @@ TEST(OperatorMemoryTest, FirstOfTheWaitingTasksRevokesTheLast) {
     waits.front().get();
     EXPECT_FALSE(tasks.front().IsRevoked());
     stop_source.request_stop();
+}
+
+TEST(OperatorMemoryTest, SmallTaskThatWaitsBehindShortQueriesGetsAGrant) {
+    const QueryUsage long_query{.cpu_microseconds = kLongCpuMicroseconds};
+    const QueryUsage* const compaction = nullptr;
+    const QueryUsage short_query;
+    for (const QueryUsage* query : {&long_query, compaction}) {
+        OperatorMemory memory(kCapacityBytes, 1, 1ms);
+        std::list<Reservation> short_tasks;
+        for (int index = 0; index < 6; ++index) {
+            ASSERT_TRUE(short_tasks.emplace_back(memory, &short_query).UpdateUsage(100 << 20));
+        }
+        Reservation task(memory, query);
+        ASSERT_FALSE(task.UpdateUsage(20 << 20));
+        auto wait = StartWaiting(task);
+        EXPECT_TRUE(WaitUntil([&] { return std::ranges::any_of(short_tasks, &Reservation::IsRevoked); }, 60s));
+        short_tasks.clear();
+        wait.get();
+        EXPECT_FALSE(task.IsRevoked());
+    }
 }
 
 TEST(OperatorMemoryTest, GrantIsRevokedOnlyForAFarShorterQuery) {
