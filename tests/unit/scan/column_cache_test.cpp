@@ -134,6 +134,18 @@ TEST_F(ColumnCacheTest, SharesLoadsAndFetchesEachAlignedBlockOnce) {
     EXPECT_EQ(store.request_count, segment.block_checksums_size());
 }
 
+TEST_F(ColumnCacheTest, PrefetchesOnlyAFirstCopyWithoutIdleTime) {
+    const auto segment = WriteLargeSegment();
+    options.wait_for_idle_time = [] { return false; };
+    ColumnCache cache(store, options);
+    const ColumnChunkId chunk_id{.column_id = 1, .type = duckdb::LogicalType::BIGINT};
+    cache.PrefetchColumn(segment, chunk_id, /*is_spare_copy=*/true);
+    EXPECT_EQ(store.request_count, 0);
+    cache.PrefetchColumn(segment, chunk_id, /*is_spare_copy=*/false);
+    EXPECT_GT(store.request_count, 0);
+    EXPECT_FALSE(std::filesystem::is_empty(options.directory));
+}
+
 TEST_F(ColumnCacheTest, ReportsStoreFaultsWithoutCachingThem) {
     const auto segment = WriteLargeSegment();
     ColumnCache cache(store, options);
