@@ -52,6 +52,7 @@ def create_traffic_parser() -> argparse.ArgumentParser:
     add("--first-adhoc-rate", type=float, default=10, help="per second, at which the search for the capacity starts")
     add("--adhoc-rates", type=float, nargs="+", default=[], help="per second; one window each, and no search")
     add("--checked-share", type=float, default=1, help="share of the ad hoc results that are recorded for the check")
+    add("--sample-interval", type=int, help="freight batches after which every query records another whole result")
     add("--request-count", type=int, default=1000, help="in the phase costs")
     add("--scenario-count", type=int, default=240, help="cost of the five-minute queries")
     return parser

@@ -31,7 +31,7 @@ from harness.cluster import connect_warehouse
 
 # The answers that are compared whole with plain DuckDB read this analyst's plan.
 SAMPLED_ANALYST = 0
-# Its result has 5 MB on the slice 1/64, so only the phase each-query keeps one.
+# Its result has 5 MB on the slice 1/64, so only the phase each-query and --sample-interval keep it.
 LARGE_RESULT_QUERY = "q04"
 VIEW_QUERY_PATTERN = "q0[1357]"
 # Each batch has every query in proportion to its weight.
@@ -227,10 +227,13 @@ class Phases:
         new_file_share: float = NEW_FILE_SHARE,
         extra_arrivals: Sequence[SessionArrival] = (),
     ) -> None:
-        """Keeps the first result of each query on the sampled plan."""
+        """Keeps the first result of each query on the sampled plan, and another in each --sample-interval."""
         sampled_names = {LARGE_RESULT_QUERY}
+        batch_indexes = itertools.count()
 
         def draw_batch() -> list[SessionArrival]:
+            if self._options.sample_interval and next(batch_indexes) % self._options.sample_interval == 0:
+                sampled_names.clear()
             arrivals = mix.draw_arrivals(sum(weights.values()), new_file_share=new_file_share)
             for index, arrival in enumerate(arrivals):
                 if get_analyst(arrival.request) == SAMPLED_ANALYST and arrival.request.query.name not in sampled_names:

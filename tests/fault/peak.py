@@ -26,6 +26,8 @@ from harness.deployment import is_member_leader
 
 FAULT_INTERVAL_SECONDS = 25
 SESSION_COUNT = 100
+# Whole results and their download sizes are checked throughout the faults, for each query once in 2,000 requests.
+SAMPLE_INTERVAL_BATCH_COUNT = 20
 TRAFFIC_WINDOW_PATTERN = "*-peak"
 TRAFFIC_FILE_PATTERN = f"{TRAFFIC_WINDOW_PATTERN}{REQUESTS_FILE_SUFFIX}"
 TRAFFIC_START_TIMEOUT_SECONDS = 900
@@ -139,7 +141,7 @@ def main() -> int:
     duration_seconds += ALL_HOST_FAULT_SECONDS * sum(name in ALL_HOST_FAULT_NAMES for name, *_ in schedule)
     traffic = ("--session-count", SESSION_COUNT, "--duration", duration_seconds, "--ramp-up", 0, "--phases", "peak")
     with record_history(options):
-        clients = subprocess.Popen(make_command("run", *traffic))
+        clients = subprocess.Popen(make_command("run", *traffic, "--sample-interval", SAMPLE_INTERVAL_BATCH_COUNT))
         wait_until(lambda: read_records(directory, TRAFFIC_FILE_PATTERN), TRAFFIC_START_TIMEOUT_SECONDS)
         inject_faults(options, hosts, schedule)
         exit_statuses = [clients.wait()]  # The load generator has its own timeout.
