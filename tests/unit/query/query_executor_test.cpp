@@ -37,12 +37,20 @@ public:
 
     void StartWorkers(const MockWorker::TaskHook& before_task = [](auto&, const auto&) {}, int count = kWorkerCount) {
         auto descriptions = std::make_shared<std::vector<NodeDescription>>();
+        // A hook can read `workers`. gRPC is not instrumented, so ThreadSanitizer sees no other order between the two.
+        const auto are_started = std::make_shared<std::atomic<bool>>(false);
+        const auto run_hook = [are_started, before_task](MockWorker& worker, const proto::RunTasksRequest& request) {
+            are_started->wait(false);
+            before_task(worker, request);
+        };
         for (int index = 0; index < count; ++index) {
-            workers.push_back(std::make_unique<MockWorker>(channels, before_task, probe_timeout));
+            workers.push_back(std::make_unique<MockWorker>(channels, run_hook, probe_timeout));
             descriptions->push_back(
                 {.name = std::format("worker-{}", index), .address = workers.back()->GetAddress(), .thread_count = 2});
         }
         pool = CreateWorkerPool([descriptions] { return descriptions; }, channels, probe_timeout);
+        *are_started = true;
+        are_started->notify_all();
     }
 
     /// Exhausts the hedge budget, so that a stalled thread does not cause additional attempts.
