@@ -23,6 +23,7 @@ from bench.scale.rendezvous import Rendezvous
 from bench.scale.runner import Runner, Window
 from bench.scale.session import SessionArrival, get_analyst, get_query_class
 from bench.scale.summary import compute_quantile, get_latency
+from bench.scale.timeline import record_view_coverage
 from bench.scale.window import Load
 from bench.scale.write import commit_concurrently, create_writer
 from bench.traffic_mix import MAX_STREAM_PLAN_COUNT, NEW_FILE_SHARE, TrafficMix
@@ -296,5 +297,6 @@ def run_phases(host: Host, options: argparse.Namespace) -> None:
         phases = Phases(host, Runner(host, client, stack.enter_context(rendezvous), label), options)
         if is_leader:
             stack.enter_context(create_writer(host.create_dataset(), host.output_directory, options.commit_interval))
+            stack.enter_context(record_view_coverage(host.output_directory))
         for name in options.phases:
             PHASES[name](phases)

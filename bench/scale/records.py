@@ -14,6 +14,7 @@ COMMITS_FILE_NAME = "commits.jsonl"
 WINDOWS_FILE_NAME = "windows.jsonl"
 STEPS_FILE_NAME = "steps.jsonl"
 LOADS_FILE_NAME = "loads.jsonl"
+VIEWS_FILE_NAME = "views.jsonl"
 CHECKS_FILE_NAME = "checks.jsonl"
 # Each of these follows a window's id, or for samples a time.
 REQUESTS_FILE_SUFFIX = ".requests.jsonl.gz"

@@ -14,12 +14,14 @@ from bench.scale.records import (
     COMMITS_FILE_NAME,
     LOADS_FILE_NAME,
     STEPS_FILE_NAME,
+    VIEWS_FILE_NAME,
     WINDOWS_FILE_NAME,
     Record,
     read_records,
 )
 from bench.scale.summary import WindowSummary, compute_mean, compute_quantile, get_latency, read_summary
 from bench.scale.tails import summarize_tails
+from bench.scale.timeline import summarize_timeline
 from bench.scale.usage import HostUsage
 
 MAX_COLUMN_COUNT = 5
@@ -136,19 +138,17 @@ class Report:
             floors = roofline.compute_mix_floors(window["weights"], self._dataset.row_count)
             limits = tuple(self._usage.count_worker_cores() / floor if floor else math.nan for floor in floors)
             cells["Limit without views by CPU, by disks, per second"] = limits
+        end_times = sorted(record["end_time"] for record in summary.records if "error" not in record)
+        first_time = min(end_times[FIRST_ANSWER_COUNT - 1 :], default=math.inf)
+        cells[f"Seconds to {FIRST_ANSWER_COUNT} answers"] = first_time - window["start_time"]
         if window["start_time"] == window["begin_time"]:
             cells |= self._summarize_start(summary)
         return cells
 
     def _summarize_start(self, summary: WindowSummary) -> dict[str, object]:
         """The warm throughput is that of the last peak window."""
-        end_times = sorted(record["end_time"] for record in summary.records if "error" not in record)
-        first_times = end_times[FIRST_ANSWER_COUNT - 1 : FIRST_ANSWER_COUNT]
         throughputs = summary.compute_throughputs(TIMELINE_PART_COUNT)
-        cells: dict[str, object] = {
-            f"Seconds to {FIRST_ANSWER_COUNT} answers": min(first_times, default=math.inf) - summary.begin_time,
-            "Queries per second in tenths": tuple(throughputs),
-        }
+        cells: dict[str, object] = {"Queries per second in tenths": tuple(throughputs)}
         if peaks := [item for item in self._summaries if item.window["name"] == "peak"]:
             warm_throughput = peaks[-1].compute_throughputs()[0]
             indexes = (index for index, value in enumerate(throughputs, 1) if value >= warm_throughput / 2)
@@ -250,6 +250,8 @@ class Report:
             print_table(
                 "Means per host or process", self._usage.summarize_interval(summary.begin_time, summary.end_time)
             )
+            view_samples = read_records(self._directory, VIEWS_FILE_NAME)
+            print_table("Seconds since the load began", summarize_timeline(summary, view_samples))
         errors = defaultdict(list)
         for request in summary.requests:
             if "error" in request:

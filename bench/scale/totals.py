@@ -29,31 +29,34 @@ class RouteTotals:
     def __init__(self, first_date: date, last_date: date, reduction: np.ufunc = np.add) -> None:
         self._first_day = (first_date - FIRST_DATE).days
         self._reduction = reduction
-        self._totals = np.zeros(((last_date - first_date).days + 1, ROUTE_ID_LIMIT), np.int32)
+        self.values = np.zeros(((last_date - first_date).days + 1, ROUTE_ID_LIMIT), np.int32)
         self._is_accumulated = False
         self._lock = threading.Lock()
 
     def add_rows(self, rows: Columns, values: NDArray[Any]) -> None:
         mask = (rows["day"] >= self._first_day) & (values != 0)
-        days = np.minimum(rows["day"][mask] - self._first_day, len(self._totals) - 1)
+        days = np.minimum(rows["day"][mask] - self._first_day, len(self.values) - 1)
         route_ids, values = rows["route_id"][mask], values[mask].astype(np.int32)
         with self._lock:
             if not self._is_accumulated:
-                self._reduction.at(self._totals.reshape(-1), days.astype(np.int64) * ROUTE_ID_LIMIT + route_ids, values)
+                self._reduction.at(self.values.reshape(-1), days.astype(np.int64) * ROUTE_ID_LIMIT + route_ids, values)
                 return
-            for day, totals in enumerate(self._totals):
+            for day, totals in enumerate(self.values):
                 self._reduction.at(totals, route_ids[days >= day], values[days >= day])
 
     def get_totals(self, from_date: date, route_ids: NDArray[Any]) -> NDArray[Any]:
         if not self._is_accumulated:
-            for day in reversed(range(len(self._totals) - 1)):
-                self._reduction(self._totals[day], self._totals[day + 1], out=self._totals[day])
+            for day in reversed(range(len(self.values) - 1)):
+                self._reduction(self.values[day], self.values[day + 1], out=self.values[day])
             self._is_accumulated = True
-        return np.take(self._totals[(from_date - FIRST_DATE).days - self._first_day], route_ids)
+        return np.take(self.values[(from_date - FIRST_DATE).days - self._first_day], route_ids)
 
 
 class ExpectedTotals:
-    """Starts at the loaded tables, and moves forward through the appended batches."""
+    """Starts at the loaded tables, and moves forward through the appended batches.
+
+    The totals of the loaded tables stay in the data set's directory for later instances.
+    """
 
     def __init__(self, dataset: ScaleDataset) -> None:
         self._dataset = dataset
@@ -64,6 +67,13 @@ class ExpectedTotals:
         self._max_charges = RouteTotals(date(2026, 11, 1), date(2026, 12, 1), np.maximum)
         self._claims = RouteTotals(date(2025, 12, 2), date(2026, 1, 1))
         self._get_plan = functools.lru_cache(1000)(self._generate_plan)
+        all_totals = [self._shipments, self._lost_shipments, *self._late_shipments.values()]
+        all_totals += [self._max_charges, self._claims]
+        path = dataset.directory / "reference_totals.npz"
+        if path.exists():
+            for totals, values in zip(all_totals, np.load(path).values(), strict=True):
+                totals.values = values
+            return
         with ThreadPoolExecutor() as executor:
             for add_rows, begin_row, end_row in (
                 (self._add_shipments, dataset.first_recent_row, dataset.row_count),
@@ -71,6 +81,9 @@ class ExpectedTotals:
             ):
                 begin_rows = range(begin_row, end_row, CHUNK_ROW_COUNT)
                 list(executor.map(add_rows, begin_rows, [*begin_rows[1:], end_row]))
+        temporary_path = path.with_suffix(".tmp.npz")
+        np.savez_compressed(temporary_path, *(totals.values for totals in all_totals))
+        temporary_path.rename(path)
 
     def extend_shipments(self, row_count: int) -> None:
         if row_count > self._row_count:
