@@ -27,7 +27,7 @@ def record_view_coverage(output_directory: Path) -> Iterator[None]:
             with suppress(subprocess.CalledProcessError):
                 coverage = {
                     view["name"]: int(view.get("covered_row_count", 0)) / max(1, int(view.get("table_row_count", 0)))
-                    for view in json.loads(run_unparsed("materialized-view", "list")).get("views", [])
+                    for view in json.loads(run_unparsed("materialized-view", "list"))
                 }
                 append_record(output_directory / VIEWS_FILE_NAME, {"time": time.time(), "coverage": coverage})
 
