@@ -11,7 +11,7 @@ from pathlib import Path
 
 from bench.dense.dataset import MIN_PLAN_DAY_COUNT
 from bench.scale import deployment
-from bench.scale.check import AnswerChecker
+from bench.scale.check import AnswerChecker, generate_reference
 from bench.scale.client import Client
 from bench.scale.hosts import BENCHMARK_ROLES, CLUSTER_ROLES, Host, HostsFile
 from bench.scale.load import list_loads, load_share
@@ -125,6 +125,9 @@ def create_parser() -> argparse.ArgumentParser:
             "--data-directory", type=Path, default=BUILD_DIRECTORY / "data", help="for generated files"
         )
         steps[name].add_argument("--first-window", type=int, default=0, help="omit the windows with lower numbers")
+    add_step("generate-reference", "generates the data that `check` would otherwise generate first").add_argument(
+        "--data-directory", type=Path, default=BUILD_DIRECTORY / "data", help="must equal that of `check`"
+    )
     steps["check"].add_argument("--max-generated-rows", type=float, default=2e10, help="budget of the ad hoc check")
     return parser
 
@@ -180,7 +183,7 @@ def main() -> None:
         # The harness reads this variable when it is imported. Child processes inherit it.
         os.environ["SPLITPLAN_BUILD_DIRECTORY"] = str(options.installation.resolve())
         os.execv(sys.executable, sys.orig_argv)
-    if options.step not in ("check", "report") and not BINARY_PATH.exists():
+    if options.step not in ("check", "report", "generate-reference") and not BINARY_PATH.exists():
         parser.error(f"--installation={options.installation} has no bin/splitplan")
     raise_on_sigterm()
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
@@ -195,6 +198,8 @@ def main() -> None:
             AnswerChecker(
                 hosts_file.dataset, *directories, options.first_window, int(options.max_generated_rows)
             ).run_checks()
+        case "generate-reference":
+            generate_reference(hosts_file.dataset.create_dataset(options.data_directory))
         case "report":
             Report(hosts_file, options.record_directory, options.data_directory, options.first_window).print_report()
         case _:

@@ -11,6 +11,7 @@ from bench.adhoc.reference import AdhocReference
 from bench.adhoc.workload import AdhocRequest, read_queries
 from bench.five_minute_queries import list_five_minute_queries
 from bench.freight.workload import Request, list_queries
+from bench.scale.dataset import ScaleDataset
 from bench.scale.hosts import DatasetOptions
 from bench.scale.phases import SAMPLED_ANALYST
 from bench.scale.records import (
@@ -29,6 +30,12 @@ from harness.results import assert_results_equal, compute_download_bound
 
 MAX_CLOCK_SKEW_SECONDS = 0.1
 ADHOC_CONCURRENCY = 4
+
+
+def generate_reference(dataset: ScaleDataset) -> None:
+    """Stores the reference data of the loaded tables in the directory of `dataset`. Needs no records."""
+    ExpectedTotals(dataset)
+    PlanReference(dataset, SAMPLED_ANALYST, dataset.row_count)
 
 
 class AnswerChecker:

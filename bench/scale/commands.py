@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import sys
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -22,7 +23,8 @@ def run_splitplan(*arguments: object, endpoints: Sequence[str] = ()) -> dict[str
         time.sleep(RETRY_DELAY_SECONDS * bool(attempt_index))
         endpoint = {"SPLITPLAN_ENDPOINT": endpoints[attempt_index % len(endpoints)]} if endpoints else {}
         command = list(map(str, (BINARY_PATH, *arguments)))
-        result = subprocess.run(command, stdout=subprocess.PIPE, env=os.environ | endpoint, check=False)
+        result = subprocess.run(command, capture_output=True, text=True, env=os.environ | endpoint, check=False)
+        sys.stderr.write(result.stderr)
         if result.returncode != os.EX_TEMPFAIL and result.returncode >= 0:
             break
     result.check_returncode()

@@ -1,6 +1,7 @@
 """Generates and loads one loader's share of the freight tables."""
 
 import functools
+import subprocess
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -50,7 +51,13 @@ def run_load(load: Load, *arguments: str, endpoints: Sequence[str] = ()) -> Reco
     generated_time = time.time()
     batch_id = f"{paths[0].parent.name}-{paths[0].stem}"
     arguments = ("--create", "--batch-id", batch_id, *load.layout.list_load_arguments(), *arguments)
-    result = run_splitplan("load", load.table_name, *paths, *arguments, endpoints=endpoints)
+    try:
+        result = run_splitplan("load", load.table_name, *paths, *arguments, endpoints=endpoints)
+    except subprocess.CalledProcessError as error:
+        # batch_id determines the rows, but a file that is generated again can have other row group boundaries.
+        if not error.stderr.startswith("BATCH_ID_REUSED"):
+            raise
+        result = {"row_count": 0, "attempt_count": 1}
     for path in paths:
         path.unlink()
     return result | {"start_time": start_time, "generated_time": generated_time, "end_time": time.time()}

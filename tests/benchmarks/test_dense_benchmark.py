@@ -19,14 +19,18 @@ from bench.load_generator import Arrival, Response
 from bench.scale.client import Client
 from bench.scale.commands import run_splitplan
 from bench.scale.hosts import Host, HostsFile
+from bench.scale.load import Load as TableLoad
+from bench.scale.load import run_load
 from bench.scale.local import lock_directory
 from bench.scale.phases import meets_p99_limits, search_capacity
 from bench.scale.records import create_compressed_file, read_file, read_records
 from bench.scale.rendezvous import Rendezvous
 from bench.scale.session import decode_result, encode_result
 from bench.scale.summary import WindowSummary
+from bench.scale.timeline import summarize_timeline
 from bench.scale.usage import CPU_STATES, HostUsage
 from bench.scale.window import Load, WindowRunner, WindowTimes
+from bench.workload import TableLayout
 
 SLICE = 1_000_000
 DATASET = {"slice": SLICE, "plan_day_count": 1}
@@ -133,6 +137,19 @@ def test_failed_load_is_repeated_on_the_next_coordinator(cluster, tmp_path, monk
     assert (result["row_count"], result["attempt_count"]) == (2, 2)
 
 
+def test_load_whose_file_is_generated_differently_is_applied_once(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "environ", cluster.get_environment())
+    texts = iter(["id\n1\n2\n", "id\n2\n1\n"])
+
+    def generate_files():
+        (tmp_path / "rows.csv").write_text(next(texts))
+        return [tmp_path / "rows.csv"]
+
+    load = TableLoad("regenerated", generate_files, TableLayout())
+    assert [run_load(load)["row_count"] for _ in range(2)] == [2, 0]
+    assert run_splitplan("table", "describe", "regenerated")["row_count"] == 2
+
+
 def test_clients_avoid_the_coordinators_of_loaders(tmp_path):
     hosts = [("front", ["coordinator"]), ("loader", ["loader", "coordinator"]), ("laptop", ["client", "writer"])]
     hosts_file = HostsFile(write_hosts_file(tmp_path, hosts))
@@ -222,6 +239,15 @@ def test_window_is_invalid_if_throughput_drifts_or_a_query_is_deferred():
     assert create_summary(
         {"q01": [time**2 / 30 for time in steady_times], "q09": range(1, 30, 3)}
     ).list_violations() == ["thirds"]
+
+
+def test_timeline_counts_answers_by_their_end_and_latencies_by_their_arrival():
+    request = {"class": "short", "start_time": 10}
+    records = [request | {"end_time": 40}, request | {"end_time": 50, "error": "OVERLOADED"}]
+    summary = WindowSummary({"start_time": 0, "begin_time": 30, "end_time": 60}, records)
+    first, second = summarize_timeline(summary, [{"time": 45, "coverage": {"totals": 0.5}}]).values()
+    assert (first["Queries per second"], first["Short p50, p99, s"], first["Failed"]) == (0, (30, math.inf), 1)
+    assert (second["Queries per second"], second["Coverage of each view, %"]) == (1 / 30, (50,))
 
 
 def test_failed_request_counts_as_a_miss():
