@@ -229,7 +229,7 @@ std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const std::string& addres
     auto& channel = channels_[address];
     if (!channel) {
         grpc::ChannelArguments arguments;
-        CountSockets(arguments, socket_counts_[address] = std::make_shared<std::atomic<uint64_t>>());
+        ConfigureNodeSockets(arguments, socket_counts_[address] = std::make_shared<std::atomic<uint64_t>>());
         channel =
             CreateAuthenticatedChannel(address, GetCredentials(address),
                                        {std::string(kClusterSecretHeader), cluster_secret_}, kNodePolicy, arguments);

@@ -3,6 +3,7 @@
 #include <grpc/support/sync.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/socket.h>
 
 #include <functional>
 
@@ -22,6 +23,10 @@ struct grpc_socket_mutator {
 
 namespace splitplan {
 namespace {
+
+/// While a write is blocked, gRPC enforces neither deadlines nor its keepalive timeout. A Unix socket's default buffer
+/// holds under 300 writes, which is too few to outlast that timeout. The kernel caps this at net.core.wmem_max.
+constexpr int kUnixSendBufferBytes = 4 << 20;
 
 struct SocketCallback : grpc_socket_mutator {
     std::function<void(int descriptor)> function;
@@ -48,8 +53,16 @@ void ConfigureClientSockets(grpc::ChannelArguments& arguments, std::shared_ptr<s
     });
 }
 
-void CountSockets(grpc::ChannelArguments& arguments, std::shared_ptr<std::atomic<uint64_t>> socket_count) {
-    SetSocketCallback(arguments, [socket_count = std::move(socket_count)](int /*descriptor*/) { ++*socket_count; });
+void ConfigureNodeSockets(grpc::ChannelArguments& arguments, std::shared_ptr<std::atomic<uint64_t>> socket_count) {
+    SetSocketCallback(arguments, [socket_count = std::move(socket_count)](int descriptor) {
+        ++*socket_count;
+        int domain = 0;
+        socklen_t domain_bytes = sizeof(domain);
+        getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &domain_bytes);
+        if (domain == AF_UNIX) {
+            setsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(kUnixSendBufferBytes));
+        }
+    });
 }
 
 }  // namespace splitplan

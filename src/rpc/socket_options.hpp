@@ -15,7 +15,8 @@ inline constexpr int kMaxUnsentBytes = 16 << 10;
 /// Stores each new socket in `last_descriptor`.
 void ConfigureClientSockets(grpc::ChannelArguments& arguments, std::shared_ptr<std::atomic<int>> last_descriptor);
 
-/// Increments `socket_count` before each connection attempt of the channel. Excludes ConfigureClientSockets.
-void CountSockets(grpc::ChannelArguments& arguments, std::shared_ptr<std::atomic<uint64_t>> socket_count);
+/// Increments `socket_count` before each connection attempt of the channel, and enlarges the send buffer of a Unix
+/// socket. Excludes ConfigureClientSockets.
+void ConfigureNodeSockets(grpc::ChannelArguments& arguments, std::shared_ptr<std::atomic<uint64_t>> socket_count);
 
 }  // namespace splitplan
