@@ -9,9 +9,9 @@ among them the one that reads the head for all queries, were inside catalog call
 completes a call, even a cancelled one, only after the write that contains it. The renewals of 60 pins, with their retries and cancellations, can fill that buffer while the members elect a leader.
 A TCP socket has a larger buffer, and was not tried.
 
-With 300 open transactions and a paused leader, the buffer filled in the first of two pauses, and a query was still blocked after 10 s.
+With 300 open transactions and a paused leader, the buffer filled in two of four pauses, and each time a query was still blocked after 10 s.
 
-**Fix.** Partial. A node's Unix sockets ask for a send buffer of 4 MiB, so that the keepalive ping can be written and its timeout closes the connection. No query was blocked in the first two pauses with it,
-but they queued only 95 and 153 KB, so they prove little. Where `net.core.wmem_max` is 208 KiB, the buffer only doubles. A full fix lets the caller leave an attempt at its deadline, which needs gRPC's asynchronous API in `EtcdClient`.
+**Fix.** Partial. A node's Unix sockets ask for a send buffer of 4 MiB, so that the keepalive ping can be written and its timeout closes the connection. No query was blocked in four pauses with it,
+of which one queued 483 KB. Where `net.core.wmem_max` is 208 KiB, the buffer only doubles. A full fix lets the caller leave an attempt at its deadline, which needs gRPC's asynchronous API in `EtcdClient`.
 
 **Test.** `tests/snapshots/test_pins_survive_paused_catalog_leader.py`, which is unchanged and reaches this state only by chance.
